@@ -59,6 +59,7 @@ func TestJobsRunThroughARelay(t *testing.T) {
 		require.EqualValues(t, 3, ack.Record.Relay.Worker.Owner)
 		c.requireInput(reader, &result.Certificate.Request, job.Input)
 	}
+	require.NotZero(t, c.readCounter(3, "tallyport_seat_worker_confirmations_total"))
 
 	// A client that starts at sequence 1 learns its relay, and its head, from the seats.
 	previous, _ := device.runThroughRelay(newJob(3))

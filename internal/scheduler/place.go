@@ -76,7 +76,11 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	t.addShadow(j)
 	j.wakeMs = t.computeWakeMs(j)
 	t.table.add(j)
-	j.view.forEachWorker(func(id record.WorkerID) { t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id)) })
+	j.view.forEachWorker(func(id record.WorkerID) {
+		task := t.newTask(j, id)
+		task.IsBound = relay != nil && !assignment.Repaired && len(j.view.Replicas) == record.VoteQuorum
+		t.output.NewTasks = append(t.output.NewTasks, task)
+	})
 }
 
 // choosePosition returns the position of the proposed relay, or else scatters consecutive jobs.

@@ -70,6 +70,8 @@ type Task struct {
 	// Runs is false if the worker only relays or serves the input: it is not a replica, or the log
 	// already has its owner's vote.
 	Runs bool
+	// IsBound marks the first tasks of a job whose workers are exactly those that its relay has bound.
+	IsBound bool
 	// Class and Share, the weight of the device's owner, decide which runs get the worker's slots.
 	Class priority.Class
 	Share uint32

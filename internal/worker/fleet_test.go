@@ -54,6 +54,8 @@ type member struct {
 	tasks       map[record.Digest]seatlink.Task
 	reports     []seatlink.Report
 	lastStatus  seatlink.Status
+	// requestedDigests are those of all TaskRequests.
+	requestedDigests []record.Digest
 }
 
 // startFleet starts one worker each for the first count owners, after applying edits to them.
@@ -95,6 +97,8 @@ func (m *member) serveWorker(_ context.Context, conn *transport.Conn) {
 				m.loggedState = payload.WorkerDraining
 			}
 			m.sendLocked(seatlink.Update{Snapshot: first, Tasks: slices.Collect(maps.Values(m.tasks))})
+		case *seatlink.TaskRequest:
+			m.requestedDigests = append(m.requestedDigests, message.RequestDigests...)
 		case *seatlink.Report:
 			if m.onReport != nil {
 				m.onReport(message)

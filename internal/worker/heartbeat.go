@@ -34,9 +34,9 @@ func (w *worker) scheduleHeartbeatLocked() {
 	})
 }
 
-// queueArrivalLocked tells only the seat that the relay has verified t's input.
+// queueArrivalLocked tells only the seat that the relay has verified t's input. The log implies that for a job that came through the relay.
 func (w *worker) queueArrivalLocked(t *task) {
-	if t.input.IsInline() {
+	if t.input.IsInline() || t.isUnlisted() {
 		return
 	}
 	next := &w.heartbeat.next

@@ -135,6 +135,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	if update.Snapshot {
 		w.endUnlistedTasksLocked(update.Tasks)
 	}
+	w.applyConfirmationsLocked(update.Confirmations)
 	for index := range update.Tasks {
 		if message := &update.Tasks[index]; !w.replaceRelayLocked(message, update.Ended) {
 			w.listTaskLocked(message, update.Snapshot)

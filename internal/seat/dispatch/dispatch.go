@@ -1,4 +1,4 @@
-// Package dispatch is the seat's end of the links to its owner's workers. It sends them their tasks,
+// Package dispatch is the seat's end of the links to its owner's workers. It sends or confirms their tasks,
 // passes their reports on for the next block, and keeps the log's view of them up to date.
 //
 // Invariants:
@@ -65,11 +65,12 @@ type Stats struct {
 	// RefusedConnections had a key that is not enrolled or is in use, or an invalid status, or came before Resync.
 	RefusedConnections uint64
 	// Updates counts the frames that carried Tasks and ends of tasks.
-	Updates      uint64
-	Tasks        uint64
-	Votes        uint64
-	Declines     uint64
-	InputReports uint64
+	Updates uint64
+	// Confirmations are sent instead of Tasks for the runs that relays have bound.
+	Tasks, Confirmations uint64
+	Votes                uint64
+	Declines             uint64
+	InputReports         uint64
 	// DroppedReports were repeated, or came after the end of their job.
 	DroppedReports uint64
 	WorkerStatuses uint64
@@ -99,7 +100,8 @@ type Dispatcher struct {
 	// isKeyRefused is set by SetWorkersRefused.
 	isKeyRefused map[record.PublicKey]bool
 	// urgentLinks are those whose pending update goes out before mutex is released.
-	urgentLinks []*link
+	urgentLinks      []*link
+	isBatchScheduled bool
 	// graceTicks counts down the time in which workers may connect before they are reported down.
 	graceTicks int
 	// longestGapTicks is the decaying maximum of the links' gapTicks.
@@ -143,7 +145,7 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 			d.notifyChange()
 		}
 	}
-	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks)+len(result.Skips) == 0 {
+	if len(result.NewTasks)+len(result.UpdatedTasks)+len(result.EndedTasks) == 0 {
 		return
 	}
 	orphanedJobs := d.findOrphanedJobs(result.EndedTasks)
@@ -161,8 +163,13 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		}
 	}
 	visit(result.NewTasks, func(l *link, task *scheduler.Task) {
-		l.addTask(keys, task, true)
-		d.markUrgentLocked(l)
+		if task.IsBound {
+			l.addConfirmation(task)
+			d.scheduleBatchLocked()
+		} else {
+			l.addTask(keys, task, true)
+			d.markUrgentLocked(l)
+		}
 	})
 	d.countJobsWithoutRelayLocked(result)
 	visit(result.UpdatedTasks, func(l *link, task *scheduler.Task) {
@@ -173,9 +180,11 @@ func (d *Dispatcher) Publish(result *scheduler.Result) {
 		d.announceRelaysLocked(result, orphanedJobs)
 	}
 	visit(result.EndedTasks, func(l *link, task *scheduler.Task) {
-		// Any other end only frees memory, so it waits for the next frame, which saves a wake-up.
-		if l.allowances[task.RequestDigest].vote {
+		// Other ends only free memory. The vote of a bound run goes to its relay, so the seat cannot tell whether it is over.
+		if allowed := l.allowances[task.RequestDigest]; allowed.vote && allowed.unsentTask == nil {
 			d.markUrgentLocked(l)
+		} else {
+			d.scheduleBatchLocked()
 		}
 		l.addUnconfirmedEnd(task)
 		l.endTask(task.RequestDigest)
@@ -243,10 +252,12 @@ func (d *Dispatcher) flushLocked(l *link) {
 	const typicalTaskBytes = 512
 	update := &l.pending
 	update.Epoch = d.config.Manifest.GetLatest().Epoch
-	seatlink.Send(l.conn, update, 16+typicalTaskBytes*len(update.Tasks)+len(record.Digest{})*len(update.Ended))
+	seatlink.Send(l.conn, update, 32+seatlink.ConfirmationBytes*len(update.Confirmations)+typicalTaskBytes*len(update.Tasks)+len(record.Digest{})*len(update.Ended))
 	d.stats.Updates++
 	d.stats.Tasks += uint64(len(update.Tasks))
+	d.stats.Confirmations += uint64(len(update.Confirmations))
 	clear(update.Tasks)
+	update.Confirmations = update.Confirmations[:0]
 	update.Snapshot, update.Tasks, update.Ended = false, update.Tasks[:0], update.Ended[:0]
 	l.urgent, l.idle = false, false
 }

@@ -35,6 +35,8 @@ type allowance struct {
 	inputReportCount     uint8
 	// hasArrived is whether the worker, as the relay, has reported the input's arrival.
 	hasArrived bool
+	// unsentTask is nil unless the worker got only a confirmation.
+	unsentTask *scheduler.Task
 }
 
 func (a *allowance) takeInputReport(state payload.InputState) (taken bool) {
@@ -68,14 +70,24 @@ type link struct {
 
 func (l *link) addTask(keys deviceKeys, task *scheduler.Task, assigned bool) {
 	l.pending.Tasks = append(l.pending.Tasks, convertTask(keys, task, assigned))
-	if previous, known := l.allowances[task.RequestDigest]; assigned || !known {
-		l.recorder.RecordValue(task.RequestDigest, jobtrace.TaskSent, int(l.worker.Owner))
-		allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true, hasArrived: previous.hasArrived}
-		if task.Request.JobID.Device.Owner == l.worker.Owner {
-			allowed.inputReportCount = maxInputReportsPerTask
-		}
-		l.allowances[task.RequestDigest] = allowed
+	allowed, isKnown := l.allowances[task.RequestDigest]
+	if hasArrived := allowed.hasArrived; assigned || !isKnown {
+		allowed = l.newAllowance(task)
+		allowed.hasArrived = hasArrived
 	}
+	allowed.unsentTask = nil
+	l.allowances[task.RequestDigest] = allowed
+}
+
+func (l *link) newAllowance(task *scheduler.Task) allowance {
+	if !task.IsBound {
+		l.recorder.RecordValue(task.RequestDigest, jobtrace.TaskSent, int(l.worker.Owner))
+	}
+	allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true}
+	if task.Request.JobID.Device.Owner == l.worker.Owner {
+		allowed.inputReportCount = maxInputReportsPerTask
+	}
+	return allowed
 }
 
 func (l *link) endTask(requestDigest record.Digest) {
@@ -210,6 +222,9 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 			return errors.New("the signature of a vote is invalid")
 		}
 		d.handleMessage(l, message)
+		if request, ok := message.(*seatlink.TaskRequest); ok {
+			d.sendRequestedTasks(l, request.RequestDigests)
+		}
 	}
 }
 

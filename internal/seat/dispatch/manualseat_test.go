@@ -36,8 +36,9 @@ func newManualSeat(t *testing.T) *manualSeat {
 		s.enrollKey(record.RoleDevice, deviceID.Name, record.GetPublicKey(deviceKey))
 		for index := range uint16(2) {
 			id := record.WorkerID{Owner: owner, Index: index}
-			s.enrollKey(record.RoleWorker, fmt.Sprint("w", index), record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprint(id))))
-			s.QueueWorkerStatus(payload.WorkerStatus{Worker: id, Address: workerStatus.Address, Slots: workerStatus.Slots, State: payload.WorkerUp})
+			key := record.GetPublicKey(testconsortium.DeriveKey(fmt.Sprint(id)))
+			s.enrollKey(record.RoleWorker, fmt.Sprint("w", index), key)
+			s.QueueWorkerStatus(payload.WorkerStatus{Worker: id, Address: workerStatus.Address, Slots: workerStatus.Slots, State: payload.WorkerUp, Key: key})
 		}
 		c.seats = append(c.seats, s)
 	}

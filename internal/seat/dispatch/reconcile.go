@@ -85,9 +85,6 @@ func (d *Dispatcher) advanceTick() time.Duration {
 	}
 	for _, l := range d.links {
 		l.expireUnconfirmedEnds()
-		if l.idle && len(l.pending.Ended) > 0 {
-			d.flushLocked(l)
-		}
 		isIdle = isIdle && l.idle
 		l.idle = true
 	}

@@ -15,7 +15,9 @@ type deviceKeys map[record.DeviceID]*record.PublicKey
 func isStreamed(task *scheduler.Task) bool { return task.Request.InputBytes > upload.MaxInlineBytes }
 
 func (d *Dispatcher) needsDeviceKeys(tasks []scheduler.Task) bool {
-	return slices.ContainsFunc(tasks, func(task scheduler.Task) bool { return task.Worker.Owner == d.config.Owner && isStreamed(&task) })
+	return slices.ContainsFunc(tasks, func(task scheduler.Task) bool {
+		return task.Worker.Owner == d.config.Owner && !task.IsBound && isStreamed(&task)
+	})
 }
 
 func findDeviceKeys(state *scheduler.Scheduler, taskLists ...[]scheduler.Task) deviceKeys {

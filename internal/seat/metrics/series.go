@@ -125,6 +125,7 @@ func collectWorkers(out output, stats *dispatch.Stats) {
 	out.addCounter("worker_silences_total", "Times that a worker with tasks missed its heartbeats.", stats.Silences)
 	out.addCounter("jobs_without_relay_total", "Own devices' jobs that got no relay, or whose relay was down at their end.", stats.JobsWithoutRelay)
 	out.addCounter("worker_tasks_total", "Tasks sent to workers.", stats.Tasks)
+	out.addCounter("worker_confirmations_total", "Runs that a relay had bound, and that this seat confirmed to their workers.", stats.Confirmations)
 	out.addCounters("worker_reports_total", "Reports of workers.", "kind", map[string]uint64{
 		"vote": stats.Votes, "decline": stats.Declines, "hold": stats.InputReports, "status": stats.WorkerStatuses, "dropped": stats.DroppedReports,
 	})

@@ -2,7 +2,7 @@
 //
 // The worker dials, both sides prove their TLS keys, and the worker sends its Status. The seat answers
 // with a Refusal, or with an Update that holds a snapshot of the worker's tasks. After that the seat
-// sends Updates and Peers, and the worker Reports, Heartbeats and changes of its Status.
+// sends Updates and Peers, and the worker Reports, Heartbeats, TaskRequests and changes of its Status.
 //
 // Nothing is acknowledged. Each connection starts from a snapshot, and the worker answers a snapshot
 // by reporting again whatever the log still lacks.
@@ -56,12 +56,13 @@ const (
 	kindStatus uint8 = iota + 1
 	kindReport
 	kindHeartbeat
+	kindTaskRequest
 	kindUpdate
 	kindPeers
 	kindRefusal
 )
 
-// Message is a *Status, *Report or *Heartbeat from the worker, or an *Update, *Peers or *Refusal from the seat.
+// Message is a *Status, *Report, *Heartbeat or *TaskRequest from the worker, or an *Update, *Peers or *Refusal from the seat.
 type Message interface {
 	codec.Value
 	getKind() uint8
@@ -193,7 +194,9 @@ type Update struct {
 	LoggedState payload.WorkerState
 	// Epoch is the newest one that the seat can prove.
 	Epoch uint32
-	Tasks []Task
+	// Confirmations apply before Tasks.
+	Confirmations []Confirmation
+	Tasks         []Task
 	// Ended lists the request digests of jobs that have an outcome. It applies after Tasks, which may name
 	// another relay for such a job.
 	Ended []record.Digest
@@ -206,6 +209,7 @@ func (u *Update) Code(c *codec.Codec) {
 	c.Bool(&u.Snapshot)
 	c.Uint32(&u.Epoch)
 	codec.Enum(c, "logged state", &u.LoggedState, payload.WorkerDown, payload.WorkerDraining)
+	codec.List(c, "confirmations", &u.Confirmations, maxUpdateTasks, (*Confirmation).Code)
 	codec.List(c, "tasks", &u.Tasks, maxUpdateTasks, (*Task).Code)
 	codec.List(c, "ended tasks", &u.Ended, maxUpdateTasks, (*record.Digest).Code)
 }
@@ -244,7 +248,7 @@ func Send(conn *transport.Conn, message Message, sizeHintBytes int) {
 
 // ReceiveFromWorker returns the worker's next message.
 func ReceiveFromWorker(conn *transport.Conn) (Message, error) {
-	return receiveMessage(conn, maxReportBytes, kindStatus, kindHeartbeat)
+	return receiveMessage(conn, maxReportBytes, kindStatus, kindTaskRequest)
 }
 
 // ReceiveFromSeat returns the seat's next message.
@@ -272,6 +276,8 @@ func decodeMessage(kind uint8, body []byte) (Message, error) {
 		message = new(Report)
 	case kindHeartbeat:
 		message = new(Heartbeat)
+	case kindTaskRequest:
+		message = new(TaskRequest)
 	case kindUpdate:
 		message = new(Update)
 	case kindPeers:

@@ -22,6 +22,8 @@ func listMessages() []Message {
 		&Report{Kind: ReportDecline},
 		&Report{Kind: ReportInput, PendingMs: 500},
 		&Heartbeat{Arrivals: make([]record.Digest, MaxArrivals)},
+		&TaskRequest{RequestDigests: make([]record.Digest, MaxRequestedTasks)},
+		&Update{Confirmations: []Confirmation{{Relay: endpoint.Worker}}},
 		&Update{Snapshot: true, LoggedState: payload.WorkerUp, Tasks: []Task{task}, Ended: []record.Digest{{2}}},
 		&Peers{Endpoints: []record.Endpoint{{Address: "192.0.2.1:7000"}}},
 		&Refusal{Reason: "not enrolled"},

@@ -1,0 +1,41 @@
+package worker
+
+import (
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// applyConfirmationsLocked lists the tasks that this worker already has from their relays, and asks the seat for the others.
+func (w *worker) applyConfirmationsLocked(confirmations []seatlink.Confirmation) {
+	var missing []record.Digest
+	for index := range confirmations {
+		confirmation := &confirmations[index]
+		t := w.tasks[confirmation.RequestDigest]
+		// Only the whole task has the key that identifies the device's upload.
+		if t == nil || !t.hasHadInput || !t.hasWorkersOf(confirmation) {
+			missing = append(missing, confirmation.RequestDigest)
+			w.confirmOfferedRunLocked(t, confirmation)
+			continue
+		}
+		message := t.Task
+		message.Class, message.Assigned = confirmation.Class, true
+		w.listTaskLocked(&message, false)
+	}
+	for chunk := range slices.Chunk(missing, seatlink.MaxRequestedTasks) {
+		seatlink.Send(w.seat, &seatlink.TaskRequest{RequestDigests: chunk}, 0)
+	}
+}
+
+func (t *task) hasWorkersOf(confirmation *seatlink.Confirmation) bool {
+	return t.Relay != nil && t.Relay.Worker == confirmation.Relay &&
+		slices.EqualFunc(t.Replicas, confirmation.Replicas[:], func(replica record.Endpoint, id record.WorkerID) bool { return replica.Worker == id })
+}
+
+// confirmOfferedRunLocked returns the credit of t, which may be nil, since its job may end before the seat sends the task.
+func (w *worker) confirmOfferedRunLocked(t *task, confirmation *seatlink.Confirmation) {
+	if t != nil && t.Runs && slices.Contains(confirmation.Replicas[:], w.getWorkerID(t)) {
+		w.confirmRunLocked(t)
+	}
+}
