@@ -166,8 +166,14 @@ var scenarios = []scenario{
 		variants:  []string{"forward_blocks.forwarded"},
 	},
 	{
-		name:      "one victim",
-		usesSeats: true,
+		name:          "fallback",
+		usesSeats:     true,
+		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.DelayOutput, faults.WithholdOutput, faults.SteerToSelf, faults.LieToDevice, faults.Censor},
+		variants:      []string{"censor.request"},
+		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
+	},
+	{
+		name: "one victim",
 		behaviors: []faults.Behavior{
 			faults.ForgeOutput, faults.DelayOutput, faults.SteerToSelf, faults.SteerToVictim, faults.WithholdInput,
 			faults.WithholdBlocks, faults.DelayBlocks, faults.Censor,
