@@ -12,6 +12,7 @@ import (
 
 // VerifyEvidence checks that evidence proves its accusation. Honest votes may differ for a user's kernel. So
 // once a consortium has had one, evidence about votes needs its Request, which must be of a built-in kernel.
+// Evidence about a worker's vote always needs it.
 func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
 	if err := v.VerifyEvidenceStatements(evidence); err != nil || evidence.GetRequestDigest() == nil {
 		return err
@@ -20,17 +21,22 @@ func (v *Verifier) VerifyEvidence(evidence *record.Evidence) error {
 	if request != nil && v.id.Hash(request) != *evidence.GetRequestDigest() {
 		return errors.New("the votes are not for the evidence's request")
 	}
+	isBuiltIn := false
 	// A job keeps its kernel after an amendment has retired it.
 	for _, m := range v.manifest.ListEpochs()[:evidence.GetEpoch()+1] {
 		for index := range m.Kernels {
 			switch kernel := &m.Kernels[index]; {
 			case !kernel.IsUserKernel():
+				isBuiltIn = isBuiltIn || request != nil && kernel.Name == request.Kernel && kernel.Version == request.KernelVersion
 			case request == nil:
 				return errors.New("evidence about votes must name its job, since the consortium has had a user's kernel; export it from a ledger that holds the job's assignment")
 			case kernel.Name == request.Kernel && kernel.Version == request.KernelVersion:
 				return fmt.Errorf("%s is a user's kernel, for which honest votes may differ", kernel.Name)
 			}
 		}
+	}
+	if evidence.Forgery != nil && !isBuiltIn {
+		return errors.New("evidence about a worker's vote must name a job of a built-in kernel, since no manifest shows a released user's kernel; export it from a ledger that holds the job's assignment")
 	}
 	return nil
 }

@@ -93,8 +93,7 @@ func TestEveryFieldOfAFileIsCovered(t *testing.T) {
 		alterationCount := 0
 		visitAlterations(document, name, func(root any) { document = root }, func(description string) {
 			alterationCount++
-			// This one alteration gives the vector evidence-forgery-no-job.
-			require.Equal(t, description == "evidence-forgery: removed job", verifyDocument() == nil, description)
+			require.Error(t, verifyDocument(), description)
 		})
 		require.Greater(t, alterationCount, 100)
 		require.NoError(t, verifyDocument(), "reordered keys and other escapes keep %s valid", name)

@@ -129,7 +129,7 @@ func marshalForgery(t testing.TB, signer *testconsortium.Consortium, output []by
 }
 
 func buildValidWorkerFiles(t testing.TB) map[string][]byte {
-	e, removeJob := newReleaseEpochs(), func(evidence *record.Evidence) { evidence.Request = nil }
+	e := newReleaseEpochs()
 	return map[string][]byte{
 		"worker-votes":              newWorkerJob(consortium, newRequestWithNonce(), sampleOutput).marshal(t),
 		"worker-votes-no-nonce":     newWorkerJob(consortium, newRequest(42), sampleOutput).marshal(t),
@@ -143,8 +143,7 @@ func buildValidWorkerFiles(t testing.TB) map[string][]byte {
 		"committee-of-epoch-0-in-1":   newWorkerJob(e[1], newRequestWithNonce(), sampleOutput).marshal(t),
 		"committee-of-epoch-4-in-5":   newWorkerJob(e[5], newRequestWithNonce(), sampleOutput).marshal(t),
 		"evidence-forgery":            marshalForgery(t, consortium, []byte{0xff, 0}),
-		"evidence-forgery-no-job":     marshalForgery(t, consortium, []byte{0xff, 0}, removeJob),
-		"evidence-forgery-in-epoch-2": marshalForgery(t, e[2], []byte("{}"), removeJob),
+		"evidence-forgery-in-epoch-2": marshalForgery(t, e[2], []byte("{}")),
 	}
 }
 
@@ -217,8 +216,15 @@ func buildInvalidWorkerFiles(t testing.TB) map[string][]byte {
 		"sealed-with-other-reference": replaceText(t, opened, "MSKU1234565", "MSKU7654321"),
 		"sealed-with-other-key":       replaceText(t, opened, jobKeyText, strings.Repeat("1", len(jobKeyText))),
 		"sealed-text-without-key":     replaceText(t, opened, `"job_key": "`+jobKeyText+`",`, ""),
-		"evidence-forgery-matches":    marshalForgery(t, consortium, sampleOutput),
-		"evidence-forgery-by-rival":   marshalForgery(t, consortium, []byte("{}"), func(e *record.Evidence) { e.Accused = 4 }),
+		"evidence-forgery-no-job":     marshalForgery(t, consortium, []byte("{}"), func(e *record.Evidence) { e.Request = nil }),
+		"evidence-forgery-of-released-kernel": marshalForgery(t, consortium, nil, func(e *record.Evidence) {
+			released := newRequestWithNonce()
+			released.Kernel = "released"
+			*e = *consortium.NewForgery(signWorkerVote(consortium, 3, released, []byte("{}")), newWorkerJob(consortium, released, sampleOutput).certify().Outcome.Record)
+			e.Request = &released
+		}),
+		"evidence-forgery-matches":  marshalForgery(t, consortium, sampleOutput),
+		"evidence-forgery-by-rival": marshalForgery(t, consortium, []byte("{}"), func(e *record.Evidence) { e.Accused = 4 }),
 		"evidence-forgery-not-counted": marshalForgery(t, consortium, sampleOutput, func(e *record.Evidence) {
 			e.Forgery.Vote.Record = signWorkerVote(consortium, 3, request, []byte("{}"))
 		}),

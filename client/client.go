@@ -137,6 +137,8 @@ type Client struct {
 	// unreachable holds the seats whose last dial failed. It is guarded by mutex, like lastEpochPoll.
 	unreachable   seatSet
 	lastEpochPoll *epochPoll
+	// The mutex of catalog is taken before mutex.
+	catalog catalogState
 }
 
 // LoadManifest reads and validates a consortium's manifest file, a device's only trust anchor.

@@ -123,6 +123,7 @@ func (d *Device) formatName() string {
 // if the directory can neither sync nor remove it, the handle comes with a *RefusedError that names the job.
 func (d *Device) Start(job Job) (*Handle, error) {
 	calledAt := time.Now() // Hashing the input is part of the caller's wait.
+	d.shard.client.refreshCatalog(&job)
 	request, err := job.buildRequest(d.shard.client.GetManifest(), d.id)
 	if err != nil {
 		d.shard.client.startUpdate() // An amendment may allow the job.

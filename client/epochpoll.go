@@ -147,14 +147,14 @@ func (c *Client) startUpdate() *epochPoll { return c.startEpochPoll(minUpdateInt
 // FetchKernel is FetchAmendments without the error.
 func (c *Client) FetchKernel(ctx context.Context, job Job) { _ = c.FetchAmendments(ctx, job) }
 
-// FetchAmendments asks the seats for amendments if one may have added the kernel of job, or the version that it
+// FetchAmendments asks the seats for amendments and releases if one may have added the kernel of job, or the version that it
 // should use, or raised a limit that it exceeds. For a job that is valid already, it uses at most half of the time that ctx has left.
 // It returns a *RefusedError if the known manifest does not allow job, and too few seats answered to rule out a later one.
 func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 	selected, err := job.selectKernel(c.GetManifest())
 	if err != nil || job.exceedsLimits(selected) {
-		answerCount := len(c.getProofClient().PollSeats(ctx))
-		if selected, err = job.selectKernel(c.GetManifest()); answerCount >= record.VoteQuorum || err == nil && !job.exceedsLimits(selected) {
+		answerCount, isConclusive := c.fetchKernels(ctx)
+		if selected, err = job.selectKernel(c.GetManifest()); isConclusive || err == nil && !job.exceedsLimits(selected) {
 			return nil
 		}
 		_, err = job.buildRequest(c.GetManifest(), record.DeviceID{})
@@ -164,7 +164,7 @@ func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 	}
 	ctx, cancel := withHalfTimeout(ctx)
 	defer cancel()
-	c.fetchKernelVersions(ctx)
+	c.fetchDefaultVersions(ctx)
 	return nil
 }
 

@@ -192,6 +192,7 @@ func (c *Client) storeEpochs() {
 
 // addEpochDirectory starts storeEpochs with the first directory.
 func (c *Client) addEpochDirectory(directory string) {
+	defer c.storeCatalog(directory)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.epochDirectories = append(c.epochDirectories, directory); len(c.epochDirectories) == 1 && c.devices != nil {

@@ -119,6 +119,7 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 		return Identity{}, err
 	}
 	epochsErr := epochs.LoadFile(vfs.Default, directory, m)
+	config.LoadCatalogFile(directory, m)
 	identity, err := parseIdentityFile(content, m)
 	if err != nil && (epochsErr == nil || !errors.Is(err, ErrUnknownOwner)) {
 		return Identity{}, errors.Join(fmt.Errorf("%s: %w", path, err), epochsErr)

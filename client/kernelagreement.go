@@ -23,7 +23,7 @@ type KernelAgreement struct {
 
 // combineKernelAgreements returns the highest values that seatCount of the statuses reach.
 func combineKernelAgreements(m *manifest.Manifest, statuses []*devicev1.Status, seatCount int) (combined []KernelAgreement) {
-	for _, kernel := range m.Kernels {
+	for _, kernel := range m.ListKernels() {
 		jobCounts, disputedCounts := make([]uint64, seatCount), make([]uint64, seatCount)
 		blamingCount, outvotedCounts := 0, make([]int, len(m.Owners))
 		for _, status := range statuses {

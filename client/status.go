@@ -37,7 +37,7 @@ type Status struct {
 	OpenJobs       uint64 `json:"open_jobs"`
 	// Owners is in the manifest's order.
 	Owners []OwnerStatus `json:"owners"`
-	// KernelAgreements has the manifest's kernels, in its order.
+	// KernelAgreements has the manifest's kernels, in its order, and then the released ones.
 	KernelAgreements []KernelAgreement `json:"kernel_agreements"`
 }
 
@@ -132,6 +132,10 @@ func (c *Client) fetchStatus(ctx context.Context, seats []record.Owner) (*Status
 	median := replies[len(replies)/2]
 	if median.value.GetEpoch() > known.Epoch && c.fetchEpochs(ctx, median.seat, known) {
 		return c.fetchStatus(ctx, seats) // Seats may have moved.
+	}
+	if len(median.value.GetKernelAgreements()) > len(c.GetManifest().ListKernels()) {
+		poll, _ := c.startCatalogPoll(maxKernelAge)
+		waitForEnd(ctx, poll)
 	}
 	status := c.convertStatus(median.seat, median.value)
 	status.KernelAgreements = combineKernelAgreements(c.GetManifest(), listValues(replies), min(len(seats), record.MaxFaultyOwners+1))

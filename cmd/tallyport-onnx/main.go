@@ -48,6 +48,7 @@ func newCommand() *cobra.Command {
 	flags.Int64Var(&options.Width, "width", 0, "the input's width, if the model leaves it variable")
 	flags.Int64Var(&options.Height, "height", 0, "the input's height, if the model leaves it variable")
 	flags.StringVar(&options.LabelsPath, "labels", "", "a `FILE` with a line for each class")
+	flags.Uint8Var(&options.MaxNamedInputs, "max-inputs", 0, "let one job have up to this many named images, at most 16")
 	flags.StringVar(&options.Precision, "precision", builder.PrecisionAuto, "int8, wide, auto for the first of them within --max-error, or float32, which is not bit-identical")
 	flags.Float64Var(&options.MaxError, "max-error", 0.02, "the limit on the relative error against the float32 model, and on the share of images with another answer")
 	flags.StringVar(&options.RuntimeArchivePath, "runtime", "", "the npm archive `FILE` of onnxruntime (default: download it with npm)")

@@ -79,6 +79,9 @@ func (o *amendOptions) run(ctx context.Context, out *console, _ []string) error 
 	if o.replacedName != "" && len(m.ListReplacedSeats(&definition)) == 0 {
 		return newUsageError("--replace needs an --owner-file with a new name")
 	}
+	if len(o.addedKernelDirectories) > 0 {
+		fetchCatalog(ctx, m) // The draft must not give a released version other files.
+	}
 	if definition.Kernels, err = o.changeKernels(m.Kernels); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -124,6 +125,11 @@ func (o *gatewayDeviceOptions) addDevices(ctx context.Context, out *console, _ [
 	settings, devices, err := o.load(ctx, out)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(devices, func(device *gateway.Device) bool {
+		return device.Kernel != "" && !hasKernel(settings.Consortium, device.Kernel)
+	}) {
+		fetchCatalog(ctx, settings.Consortium)
 	}
 	registry, hasPolled := gateway.NewRegistry(settings), false
 	for _, device := range devices {

@@ -60,8 +60,10 @@ func (o *jobWatchOptions) run(ctx context.Context, out *console) error {
 	defer s.Close()
 	defer func() { _ = config.WriteEpochFile(o.directory, m) }() // The directory of a reader may be read-only.
 	o.DeviceName = strings.TrimPrefix(o.DeviceName, s.getOwnerName()+"/")
-	if o.Kernel != "" && !hasKernel(m, o.Kernel) && !hasKernel(s.UpdateManifest(ctx), o.Kernel) {
-		out.logf("no manifest so far has the kernel %s", strconv.Quote(o.Kernel))
+	if o.Kernel != "" && !hasKernel(m, o.Kernel) {
+		if s.FetchKernel(ctx, client.Job{Kernel: o.Kernel}); !hasKernel(m, o.Kernel) {
+			out.logf("no manifest so far has the kernel %s", strconv.Quote(o.Kernel))
+		}
 	}
 	var printedCount uint64
 	var cursor string
@@ -88,7 +90,7 @@ func (o *jobWatchOptions) run(ctx context.Context, out *console) error {
 
 func hasKernel(m *manifest.Manifest, name string) bool {
 	return slices.ContainsFunc(m.ListEpochs(), func(epoch *manifest.Manifest) bool {
-		return slices.ContainsFunc(epoch.Kernels, func(kernel manifest.Kernel) bool { return kernel.Name == name })
+		return slices.ContainsFunc(epoch.ListKernels(), func(kernel manifest.Kernel) bool { return kernel.Name == name })
 	})
 }
 

@@ -20,7 +20,8 @@ import (
 const maxPrintedOutputs = 3
 
 func newKernelCommand() *cobra.Command {
-	return newGroup("kernel", "Test a kernel of your own", newKernelTestCommand())
+	return newGroup("kernel", "Test, release, list and roll back kernels of your own",
+		newKernelTestCommand(), newKernelPackCommand(), newKernelInstallCommand(), newKernelListCommand(), newKernelRollbackCommand(), newKernelUninstallCommand())
 }
 
 func addKernelFlag(command *cobra.Command, directories *[]string) {

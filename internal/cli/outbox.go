@@ -119,7 +119,7 @@ func fetchKernelVersions(ctx context.Context, s *deviceSession, jobs []client.St
 		if job.Request == nil {
 			continue
 		}
-		if newest := findNewestKernel(s.GetManifest(), job.Request.Kernel); newest == nil || newest.IsUserKernel() {
+		if selected := s.GetManifest().SelectKernel(job.Request.Kernel, 0); selected == nil || selected.IsUserKernel() {
 			s.FetchKernel(ctx, client.Job{Kernel: job.Request.Kernel})
 			return
 		}

@@ -53,12 +53,20 @@ type jobReport struct {
 
 // requestReport has everything that the output depends on, and the reference.
 type requestReport struct {
-	Kernel        string        `json:"kernel"`
-	KernelVersion uint16        `json:"kernel_version"`
-	CostMs        uint32        `json:"cost_ms"`
-	Parameters    string        `json:"parameters"`
-	Reference     string        `json:"reference,omitempty"`
-	InputSHA256   record.Digest `json:"input_sha256"`
+	Kernel        string             `json:"kernel"`
+	KernelVersion uint16             `json:"kernel_version"`
+	CostMs        uint32             `json:"cost_ms"`
+	Parameters    string             `json:"parameters"`
+	Reference     string             `json:"reference,omitempty"`
+	InputSHA256   record.Digest      `json:"input_sha256"`
+	NamedInputs   []namedInputReport `json:"named_inputs,omitempty"`
+}
+
+// namedInputReport converts from record.NamedInput.
+type namedInputReport struct {
+	Name   string        `json:"name"`
+	Digest record.Digest `json:"sha256"`
+	Bytes  uint32        `json:"bytes"`
 }
 
 // assignmentReport is the content of an ack, which is the same from every seat.
@@ -71,13 +79,17 @@ type assignmentReport struct {
 }
 
 func newRequestReport(m *manifest.Manifest, request *record.Request) *jobReport {
+	var namedInputs []namedInputReport
+	for _, named := range request.NamedInputs.List() {
+		namedInputs = append(namedInputs, namedInputReport(named))
+	}
 	return &jobReport{
 		JobID:  m.FormatJobID(request.JobID),
 		Status: statusPending,
 		Owners: []string{},
 		requestReport: &requestReport{
 			Kernel: request.Kernel, KernelVersion: request.KernelVersion, CostMs: request.CostMs,
-			Parameters: request.Parameters, Reference: request.Reference, InputSHA256: request.InputDigest,
+			Parameters: request.Parameters, Reference: request.Reference, InputSHA256: request.InputDigest, NamedInputs: namedInputs,
 		},
 	}
 }
@@ -118,11 +130,11 @@ var failureExplanations = map[record.Status]string{
 	record.StatusNoAgreement:      "no three owners computed the same output, so the kernel may not be deterministic; retry it as a new job",
 	record.StatusDeadlineExceeded: "fewer than three owners finished in time; retry it as a new job",
 
-	record.StatusKernelUnavailable:    "fewer than three owners offer its kernel; each must install it in its workers' kernel_directory",
+	record.StatusKernelUnavailable:    "fewer than three owners offer its kernel; \"tallyport kernel list\" shows which do",
 	record.StatusKernelCrashed:        "the kernel process exited without a response; the workers' logs have its standard error",
 	record.StatusKernelTimeout:        "the kernel process did not respond within its timeout",
 	record.StatusKernelMemoryExceeded: "the kernel process exceeded its limit of memory or threads",
-	record.StatusKernelOutputInvalid:  "the kernel process printed too much, or something other than a response",
+	record.StatusKernelOutputInvalid:  "the kernel process printed something other than a response, or too much to standard error",
 }
 
 // getOutcomeError returns the error that gives a failure or a rejection its exit code.
@@ -156,6 +168,9 @@ func (r *jobReport) printReport(out *console, asJSON bool) error {
 			addField("parameters", strconv.Quote(r.Parameters))
 		}
 		addField("input", "SHA-256 "+r.InputSHA256.String())
+		for _, named := range r.NamedInputs {
+			addField("input "+named.Name, "SHA-256 "+named.Digest.String())
+		}
 		if r.Reference != "" {
 			addField("reference", strconv.Quote(r.Reference))
 		}

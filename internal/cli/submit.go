@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -17,6 +16,7 @@ import (
 
 const submitHelp = `Submit INPUT ("-" for standard input), wait for the outcome, verify it and print it.
 Several files become one job each, in that order, and the first that is not certified sets the exit code.
+With --named, up to 16 files are the named inputs of one job, such as the sides of a container.
 
 A signed request stays in the device's outbox until its outcome is known. Every submit also finishes
 the jobs that an interrupted one left there; --resume does only that. The input of a job that fails is
@@ -34,6 +34,7 @@ type submitOptions struct {
 	jobID      string
 	outputPath string
 	resumeOnly bool
+	isNamed    bool
 
 	outputDirectory string
 	// batchPaths is nil for a single INPUT without outputDirectory.
@@ -49,6 +50,8 @@ func newSubmitCommand() *cobra.Command {
 	o.registerFlags(command, deviceFlagUsage)
 	flags := command.Flags()
 	flags.StringVar(&o.job.Kernel, "kernel", "", "the `KERNEL`: damage-check or plate-read for PNG or JPEG, cold-chain for CSV, or another in the manifest (required)")
+	flags.Uint16Var(&o.job.KernelVersion, "kernel-version", 0, "pin the kernel's `VERSION` (default: the newest that five owners offer)")
+	flags.BoolVar(&o.isNamed, "named", false, "make one job of all inputs, each given as NAME=FILE, or as FILE to name it after the file")
 	flags.Var((*positiveDuration)(&o.job.Cost), "cost", "the compute budget, a `DURATION` such as 200ms (default: estimated from the input)")
 	flags.StringVar(&o.job.Parameters, "parameters", "", "kernel parameters as a URL `QUERY`, such as min_c=2&max_c=8")
 	flags.StringVar(&o.job.Reference, "reference", "", "free `TEXT` to find the job by, such as a container number")
@@ -59,6 +62,7 @@ func newSubmitCommand() *cobra.Command {
 	o.registerWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("resume", "kernel")
 	command.MarkFlagsMutuallyExclusive("resume", "job-id")
+	command.MarkFlagsMutuallyExclusive("resume", "named", "output-directory")
 	command.MarkFlagsMutuallyExclusive("resume", "output", "output-directory")
 	command.MarkFlagsMutuallyExclusive("job-id", "output-directory")
 	return command
@@ -70,7 +74,7 @@ func (o *submitOptions) validateArguments(_ *cobra.Command, arguments []string) 
 		return errors.New("--resume takes no INPUT")
 	case !o.resumeOnly && len(arguments) == 0:
 		return errors.New("expected one INPUT file or more")
-	case len(arguments) > 1 && (o.outputPath != "" || o.jobID != ""):
+	case len(arguments) > 1 && !o.isNamed && (o.outputPath != "" || o.jobID != ""):
 		return fmt.Errorf("--output and --job-id take one INPUT, got %d; --output-directory writes several certificates", len(arguments))
 	case !o.resumeOnly && o.job.Kernel == "":
 		return errors.New("--kernel is required")
@@ -82,6 +86,8 @@ func (o *submitOptions) run(ctx context.Context, out *console, arguments []strin
 	readInput := func(ctx context.Context, s *session) (err error) {
 		if o.resumeOnly {
 			return nil
+		} else if o.isNamed {
+			return o.readNamedInputs(ctx, out, s, arguments)
 		}
 		if len(arguments) > 1 || o.outputDirectory != "" {
 			o.batchPaths = arguments
@@ -109,8 +115,8 @@ func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *sessi
 			return nil, err
 		}
 		o.minUncheckedBytes = len(job.Input) + 1
-		if newest := findNewestKernel(s.GetManifest(), job.Kernel); newest != nil {
-			o.minUncheckedBytes = max(o.minUncheckedBytes, int(newest.MaxInputBytes)+1)
+		if selected := s.GetManifest().SelectKernel(job.Kernel, job.KernelVersion); selected != nil {
+			o.minUncheckedBytes = max(o.minUncheckedBytes, int(selected.MaxInputBytes)+1)
 		}
 	}
 	// With --job-id, an earlier epoch's limit may apply.
@@ -120,22 +126,12 @@ func (o *submitOptions) readJobInput(ctx context.Context, out *console, s *sessi
 	return job.Input, nil
 }
 
-// findNewestKernel returns the highest version of the kernel with name, or nil.
-func findNewestKernel(m *manifest.Manifest, name string) (newest *manifest.Kernel) {
-	for index := range m.Kernels {
-		if candidate := &m.Kernels[index]; candidate.Name == name && (newest == nil || candidate.Version > newest.Version) {
-			newest = candidate
-		}
-	}
-	return newest
-}
-
 // findOpenJobName returns the name of the job in the outbox that has the command's job ID and content, or "".
 func (o *submitOptions) findOpenJobName(s *deviceSession) string {
 	open, _ := s.device.ListOpenJobs() // Resume reports the error.
 	for _, job := range open {
 		if r := job.Request; s.manifest.FormatJobID(r.JobID) == o.jobID && r.Kernel == o.job.Kernel && r.Parameters == o.job.Parameters &&
-			r.Reference == o.job.Reference && certificate.VerifyInput(r, o.job.Input) == nil {
+			r.Reference == o.job.Reference && o.hasInputOf(r) {
 			return job.Name
 		}
 	}

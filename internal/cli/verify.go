@@ -29,7 +29,7 @@ func newVerifyCommand() *cobra.Command {
 Exit codes: 0 valid, 1 invalid, 3 valid proof that the job failed, 5 valid proof that the kernel
 rejected the input.`
 	addManifestFlag(command, &o.manifestPath)
-	command.Flags().Func("input", "also check that the job's input is this `FILE`", func(path string) error {
+	command.Flags().Func("input", "also check that the job's input, or one of its named inputs, is this `FILE`", func(path string) error {
 		o.inputPath = &path
 		return nil
 	})
@@ -64,7 +64,8 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if m, err = certificate.FindManifest(m, proof); err != nil {
 		return err
 	}
-	if err := o.verifyInput(out, m, &proof.Request); err != nil {
+	inputName, err := o.verifyInput(out, m, &proof.Request)
+	if err != nil {
 		return err
 	}
 	opened, err := openCertificate(m, proof)
@@ -75,6 +76,9 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	report.setOutcome(m, opened)
 	if !o.asJSON {
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
+	}
+	if inputName != "" {
+		out.logf("%s is the job's input %q", *o.inputPath, inputName)
 	}
 	return report.publishReport(context.Background(), out, m, "", o.asJSON)
 }
@@ -104,25 +108,26 @@ func verifyCertificateFile(m *manifest.Manifest, path string, content []byte) (*
 	return proof, nil
 }
 
-func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) error {
+// verifyInput returns the name of the named input that matches, if any.
+func (o *verifyOptions) verifyInput(out *console, m *manifest.Manifest, request *record.Request) (name string, _ error) {
 	if o.inputPath == nil {
-		return nil
+		return "", nil
 	}
 	input, err := out.readInputFile(*o.inputPath, max(int64(request.InputBytes), getMaxInputBytes(m)))
 	if err != nil {
-		return fmt.Errorf("read --input: %w", err)
+		return "", fmt.Errorf("read --input: %w", err)
 	}
-	if _, err := certificate.VerifyNamedInput(request, input); err == nil {
-		return nil
+	if name, err := certificate.VerifyNamedInput(request, input); err == nil {
+		return name, nil
 	}
 	if err := certificate.VerifyInput(request, input); err != nil {
-		return fmt.Errorf("--input does not match the certificate: %w", err)
+		return "", fmt.Errorf("--input does not match the certificate: %w", err)
 	}
-	return nil
+	return "", nil
 }
 
 func getMaxInputBytes(m *manifest.Manifest) (maxBytes int64) {
-	for _, kernel := range m.Kernels {
+	for _, kernel := range m.ListKernels() {
 		maxBytes = max(maxBytes, int64(kernel.MaxInputBytes))
 	}
 	return maxBytes

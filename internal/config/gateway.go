@@ -79,6 +79,7 @@ func (l Loader) LoadGateway(path string) (*Gateway, error) {
 		for _, directory := range []string{filepath.Dir(path), g.DataDirectory} {
 			_ = epochs.LoadFile(vfs.Default, directory, m) // The seats have the same proofs.
 		}
+		LoadCatalogFile(g.DataDirectory, m)
 		l.fetchEpochs(m, "")
 	})
 	if err != nil {

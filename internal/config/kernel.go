@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/kaldmark-port/tallyport/record"
@@ -69,6 +70,8 @@ func LoadKernel(path string) (*KernelFile, error) {
 type KernelHost struct {
 	// Directory has one subdirectory for each installed kernel. It need not exist.
 	Directory string
+	// InstallDirectory belongs to the worker, which keeps the kernels there that its owner has approved. It may be empty.
+	InstallDirectory string
 	// AllowedPaths are accessible to kernel processes, besides their own and the system's directories.
 	AllowedPaths []string
 	// KeyPath is the worker's key file. A kernel process that could read it is not started.
@@ -79,6 +82,9 @@ type KernelHost struct {
 
 func (d *document) resolveKernelHost(file *WorkerFile) KernelHost {
 	host := KernelHost{Directory: d.resolvePath(cmp.Or(file.KernelDirectory, "kernels")), KeyPath: d.resolvePath(file.KeyFile)}
+	// The worker's name keeps it apart from others that share the configuration's directory.
+	stateDirectories := append(filepath.SplitList(os.Getenv("STATE_DIRECTORY")), ".")
+	host.InstallDirectory = filepath.Join(d.resolvePath(cmp.Or(file.InstalledKernelDirectory, filepath.Join(stateDirectories[0], "installed-kernels"))), file.Name)
 	host.IdleMemoryBytes = int64(cmp.Or(file.KernelIdleMemoryMiB, defaultKernelIdleMemoryMiB)) << 20
 	for _, path := range file.KernelAllowedPaths {
 		host.AllowedPaths = append(host.AllowedPaths, d.resolvePath(path))

@@ -40,7 +40,8 @@ type WorkerFile struct {
 	Log                Log      `toml:"log,omitzero"`
 	Tracing            Tracing  `toml:"tracing,omitzero"`
 
-	KernelIdleMemoryMiB uint32 `toml:"kernel_idle_memory_mib,omitempty"`
+	KernelIdleMemoryMiB      uint32 `toml:"kernel_idle_memory_mib,omitempty"`
+	InstalledKernelDirectory string `toml:"installed_kernel_directory,omitempty"`
 
 	KeptInputs KeptInputs `toml:"kept_inputs,omitzero"`
 }

@@ -71,6 +71,7 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	for _, serve := range services {
 		group.Go(func() error { return serve(ctx) })
 	}
+	group.Go(func() error { g.followCatalog(ctx); return nil })
 	g.storeEpochs(ctx)
 	return errors.Join(group.Wait(), g.outbox.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"mime"
 	"net"
 	"net/http"
 	"net/url"
@@ -123,13 +124,17 @@ func parsePost(request *http.Request) (parsed jobRequest, wait time.Duration, _ 
 	}
 	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
 		return parsed, 0, fmt.Errorf("%w, but its Content-Encoding is %.40q", errUnsupportedBody, encoding)
-	} else if strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "multipart/") {
-		return parsed, 0, fmt.Errorf("%w, not a multipart form; with curl, use --data-binary @FILE", errUnsupportedBody)
 	}
 	if parsed, err = parseJobRequest(options); err != nil {
 		return parsed, 0, err
 	} else if parsed.key == "" {
 		parsed.key = rand.Text()
+	}
+	if contentType := request.Header.Get("Content-Type"); strings.HasPrefix(strings.ToLower(contentType), "multipart/") {
+		_, parameters, _ := mime.ParseMediaType(contentType) // An error leaves no boundary.
+		if parsed.formBoundary = parameters["boundary"]; parsed.formBoundary == "" {
+			return parsed, 0, errUnexpectedForm
+		}
 	}
 	wait, err = parseWait(options, defaultPostWait)
 	return parsed, wait, err

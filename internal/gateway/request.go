@@ -31,12 +31,15 @@ func newRequestError(format string, arguments ...any) error {
 }
 
 // jobOptionNames are the options of a job in a URL or a topic.
-var jobOptionNames = []string{"key", "kernel", "kernel_version", "parameters", "reference", "cost", "capture_time"}
+var jobOptionNames = []string{"key", "kernel", "kernel_version", "parameters", "reference", "cost", "capture_time", "inputs"}
 
 // jobRequest is what a device states about a job. Its empty fields get defaults.
 type jobRequest struct {
 	key string
 	job client.Job
+	// parts divides the input into named ones. With a formBoundary, the input is a multipart form that states them.
+	parts        []outbox.Part
+	formBoundary string
 	// origin replaces an absent key. Requests with the same origin and content get the same key.
 	origin string
 }
@@ -83,7 +86,10 @@ func parseJobRequest(options url.Values) (jobRequest, error) {
 			return request, newRequestError("capture_time is %.40q, expected a time from 1970 such as 2027-03-01T06:00:00Z", text)
 		}
 	}
-	return request, nil
+	if options.Has("inputs") {
+		request.parts, err = parseInputParts(options.Get("inputs"))
+	}
+	return request, err
 }
 
 func validateKey(key string) error {
@@ -104,13 +110,7 @@ func ValidateJob(m *manifest.Manifest, job client.Job) (*manifest.Kernel, error)
 			return nil, fmt.Errorf("%s must be at most %d bytes of UTF-8, got %d bytes: %.40q", field.name, field.maxBytes, len(field.text), field.text)
 		}
 	}
-	var selected *manifest.Kernel
-	for index := range m.Kernels {
-		kernel := &m.Kernels[index]
-		if kernel.Name == job.Kernel && cmp.Or(job.KernelVersion, kernel.Version) == kernel.Version && (selected == nil || kernel.Version > selected.Version) {
-			selected = kernel
-		}
-	}
+	selected := m.SelectKernel(job.Kernel, job.KernelVersion)
 	if selected == nil {
 		return nil, describeUnknownKernel(m, job)
 	}
@@ -125,7 +125,7 @@ var errUnknownKernel = errors.New("is not in the manifest")
 
 func describeUnknownKernel(m *manifest.Manifest, job client.Job) error {
 	var names []string
-	for _, kernel := range m.Kernels {
+	for _, kernel := range m.ListKernels() {
 		names = append(names, fmt.Sprintf("%s (version %d)", kernel.Name, kernel.Version))
 	}
 	if job.Kernel == "" {
@@ -140,7 +140,11 @@ func describeUnknownKernel(m *manifest.Manifest, job client.Job) error {
 
 // computeFingerprint covers what the device has stated, so that a change of its defaults makes no retry a conflict.
 func (r *jobRequest) computeFingerprint(inputDigest record.Digest) record.Digest {
-	return sha256.Sum256(fmt.Appendf(inputDigest[:], "%q %d %q %q", r.job.Kernel, r.job.KernelVersion, r.job.Parameters, r.job.Reference))
+	stated := fmt.Appendf(inputDigest[:], "%q %d %q %q", r.job.Kernel, r.job.KernelVersion, r.job.Parameters, r.job.Reference)
+	for _, part := range r.parts {
+		stated = fmt.Appendf(stated, " %q %d", part.Name, part.Bytes)
+	}
+	return sha256.Sum256(stated)
 }
 
 // acceptJob checks request, reads its input, and has the results and the duties of outbox.Outbox.Accept.
@@ -155,25 +159,51 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequ
 	if errors.Is(err, errUnknownKernel) {
 		ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
 		defer cancel()
-		g.client.FetchKernel(ctx, job)
+		g.fetchKernel(ctx, job)
 		kernel, err = ValidateJob(g.client.GetManifest(), job)
 	}
 	if err != nil {
 		return nil, newRequestError("%w", err)
 	}
-	input, err := g.outbox.ReadInput(source, inputBytes, int64(kernel.MaxInputBytes))
+	input, err := g.readInput(&request, kernel, source, inputBytes)
 	if err != nil {
 		return nil, err
-	} else if input.ByteCount == 0 {
-		return nil, newRequestError("the input is empty")
 	}
 	if job.CaptureTime.IsZero() {
 		job.CaptureTime = time.Now()
 	}
-	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job}
+	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts}
 	if submission.Key == "" {
 		digest := sha256.Sum256(append(submission.Fingerprint[:], request.origin...))
 		submission.Key = hex.EncodeToString(digest[:16])
 	}
 	return g.outbox.Accept(submission, input)
+}
+
+// readInput sets the parts of a request with a form.
+func (g *gateway) readInput(request *jobRequest, kernel *manifest.Kernel, source io.Reader, inputBytes int64) (*outbox.Input, error) {
+	maxBytes := int64(kernel.MaxInputBytes)
+	var form *formReader
+	if request.formBoundary != "" {
+		if kernel.MaxNamedInputs == 0 || request.parts != nil {
+			return nil, errUnexpectedForm
+		} else if inputBytes >= 0 {
+			maxBytes = min(maxBytes, inputBytes) // It reserves less memory.
+		}
+		form = newFormReader(source, request.formBoundary, maxBytes)
+		source, inputBytes = form, -1
+	}
+	input, err := g.outbox.ReadInput(source, inputBytes, maxBytes)
+	if form != nil {
+		request.parts, err = form.parts, cmp.Or(form.invalidError, err)
+	}
+	if err != nil {
+		return nil, err
+	} else if input.ByteCount == 0 {
+		return nil, newRequestError("the input is empty")
+	} else if err := validateInputParts(request.parts, kernel, input.ByteCount); err != nil {
+		input.Discard()
+		return nil, err
+	}
+	return input, nil
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -22,12 +21,6 @@ type AccusableJobs struct {
 	RequestDigests []record.Digest
 	// IDs is in order of assignment.
 	IDs []record.JobID
-}
-
-func (l *Ledger) hasUserKernel() bool {
-	return slices.ContainsFunc(l.manifest.ListEpochs(), func(m *manifest.Manifest) bool {
-		return slices.ContainsFunc(m.Kernels, func(kernel manifest.Kernel) bool { return kernel.IsUserKernel() })
-	})
 }
 
 func isVoteEvidence(item record.Record) bool {
@@ -46,17 +39,21 @@ func (l *Ledger) findEvidenceHeights(heights Range) (found []uint64, err error) 
 			found = matching
 			return heights, nil
 		},
+		takeUnindexed: func(unindexed RangeSet) {
+			for _, part := range unindexed {
+				for height := part.First; height <= part.Last; height++ {
+					found = append(found, height)
+				}
+			}
+		},
 	})
 	return found, err
 }
 
 // excludeAccusedJobs lowers settledHeight below the assignment of each job about which the ledger, but not the
-// archive, has or may get later evidence. With a user's kernel, evidence about votes proves nothing without that assignment.
+// archive, has or may get later evidence. Evidence about votes proves nothing without that assignment.
 func (s *pruneScan) excludeAccusedJobs(ctx context.Context, settledHeight uint64) (uint64, error) {
 	l, lastHeight := s.ledger, s.candidates.getLast()
-	if !l.hasUserKernel() {
-		return settledHeight, nil
-	}
 	// This comes first, so that evidence which is logged in between is found below.
 	accusableHeight, err := s.findFirstAccusableHeight(ctx)
 	if err != nil {

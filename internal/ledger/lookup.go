@@ -22,7 +22,9 @@ type Job struct {
 
 // search is one lookup of a term.
 type search struct {
-	term term
+	// takeUnindexed, if set, gets the relevant heights that the index lacks, in place of a wait for them.
+	takeUnindexed func(RangeSet)
+	term          term
 	// matchPosting selects among the postings of term, and matchRecord among the queued records.
 	matchPosting func(uint64) bool
 	matchRecord  func(record.Record) bool
@@ -53,6 +55,9 @@ func (l *Ledger) runSearch(s search) error {
 			sendSignal(l.chainCheckDue)
 		} else if relevant, err := s.evaluate(answer.heights); err != nil || !answer.unindexed.overlaps(relevant) {
 			return err
+		} else if s.takeUnindexed != nil {
+			s.takeUnindexed(answer.unindexed.Intersect(relevant))
+			return nil
 		}
 		if timeout == nil {
 			timeout = time.After(l.limits.lookupTimeout)

@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
+	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
@@ -138,6 +140,39 @@ func (k *Kernel) computeOutput(parameters string, file []byte) ([]byte, error) {
 	return k.settings.formatOutput(tensors)
 }
 
+// RunNamed returns the outputs for the images of one job, or the rejection of the first that has one.
+func (k *Kernel) RunNamed(parameters string, names []string, files [][]byte) ([]byte, error) {
+	result := namedOutput{Inputs: map[string]json.RawMessage{}}
+	for index, name := range names {
+		output, err := k.computeOutput(parameters, files[index])
+		if rejection, isRejection := errors.AsType[*work.Rejection](err); isRejection {
+			return json.Marshal(work.Rejection{Message: "input " + name + ": " + rejection.Message, Code: rejection.Code})
+		} else if err != nil {
+			return nil, err
+		}
+		result.Inputs[name] = output
+	}
+	return json.Marshal(result)
+}
+
+// runRequest takes the words of the request's line that follow its sizes, each of the form NAME:BYTES.
+func (k *Kernel) runRequest(parameters string, input []byte, words []string) ([]byte, error) {
+	if len(words) == 0 {
+		return k.Run(parameters, input)
+	}
+	var names []string
+	var files [][]byte
+	for _, word := range words {
+		name, sizeText, _ := strings.Cut(word, ":")
+		sizeBytes, err := strconv.Atoi(sizeText)
+		if err != nil {
+			return nil, err
+		}
+		names, files, input = append(names, name), append(files, input[:sizeBytes]), input[sizeBytes:]
+	}
+	return k.RunNamed(parameters, names, files)
+}
+
 // Serve follows the protocol of docs/writing-a-kernel.md until requests ends.
 func (k *Kernel) Serve(requests io.Reader, responses io.Writer) error {
 	reader := bufio.NewReader(requests)
@@ -148,16 +183,19 @@ func (k *Kernel) Serve(requests io.Reader, responses io.Writer) error {
 		}
 		var requestID string
 		var parameterBytes, inputBytes int
-		if _, err := fmt.Fscanln(reader, &requestID, &parameterBytes, &inputBytes); errors.Is(err, io.EOF) {
+		header, err := reader.ReadString('\n')
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
+			return err
+		} else if _, err := fmt.Sscan(header, &requestID, &parameterBytes, &inputBytes); err != nil {
 			return err
 		}
 		content = append(content[:0], make([]byte, parameterBytes+inputBytes)...)
 		if _, err := io.ReadFull(reader, content); err != nil {
 			return err
 		}
-		output, err := k.Run(string(content[:parameterBytes]), content[parameterBytes:])
+		output, err := k.runRequest(string(content[:parameterBytes]), content[parameterBytes:], strings.Fields(header)[3:])
 		if err != nil {
 			return err
 		}

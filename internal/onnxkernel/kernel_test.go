@@ -83,9 +83,17 @@ func TestOutputHasOneEncodingForEqualValues(t *testing.T) {
 
 func TestLabelsMustMatchAndFit(t *testing.T) {
 	settings := Settings{OutputNames: []string{"y"}, Labels: []string{"a", "b"}}
-	require.ErrorContains(t, settings.ChooseOutputFormat(newVector(1, 2, 3)), "2 labels need")
-	require.NoError(t, settings.ChooseOutputFormat(newVector(1, 2)))
+	_, err := settings.ChooseOutputFormat(newVector(1, 2, 3), 0)
+	require.ErrorContains(t, err, "2 labels need")
+	maxOutputBytes, err := settings.ChooseOutputFormat(newVector(1, 2), 0)
+	require.NoError(t, err)
+	require.Less(t, maxOutputBytes, record.MaxOutputBytes)
 	require.True(t, settings.IsClassifier)
 	settings.Labels[1] = strings.Repeat("b", record.MaxOutputBytes/topClassCount)
-	require.ErrorContains(t, settings.ChooseOutputFormat(newVector(1, 2)), "may exceed")
+	maxOutputBytes, err = settings.ChooseOutputFormat(newVector(1, 2), 12)
+	require.NoError(t, err)
+	require.Greater(t, maxOutputBytes, 12*record.MaxOutputBytes)
+	settings.Labels[1] = strings.Repeat("b", record.MaxDeclaredOutputBytes/12)
+	_, err = settings.ChooseOutputFormat(newVector(1, 2), 12)
+	require.ErrorContains(t, err, "above the limit of 65536")
 }

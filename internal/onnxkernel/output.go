@@ -29,6 +29,10 @@ type output struct {
 	Digest string `json:"digest"`
 }
 
+type namedOutput struct {
+	Inputs map[string]json.RawMessage `json:"inputs"`
+}
+
 type scoredClass struct {
 	Index int     `json:"index"`
 	Label string  `json:"label,omitempty"`
@@ -72,29 +76,40 @@ func (s *Settings) selectTopClasses(scores []float32) (top []scoredClass) {
 	return top
 }
 
-// ChooseOutputFormat sets IsClassifier for a model with outputs like tensors. It returns an error if a job's output could exceed its limit.
-func (s *Settings) ChooseOutputFormat(tensors []ort.Tensor) error {
+// ChooseOutputFormat sets IsClassifier for a model with outputs like tensors, and returns the limit on the output of a job with up
+// to maxNamedInputs images. It returns an error if the output of such a job for this image would exceed any kernel's limit.
+func (s *Settings) ChooseOutputFormat(tensors []ort.Tensor, maxNamedInputs int) (maxOutputBytes int, _ error) {
 	longest, valueCount := output{Values: map[string][]float32{}, Digest: hex.EncodeToString(make([]byte, 8))}, 0
 	for index, tensor := range tensors {
 		valueCount += len(tensor.Values)
-		longest.Values[s.OutputNames[index]] = slices.Repeat([]float32{longestValue}, min(len(tensor.Values), record.MaxOutputBytes))
+		longest.Values[s.OutputNames[index]] = slices.Repeat([]float32{longestValue}, min(len(tensor.Values), record.MaxDeclaredOutputBytes))
 	}
 	isVector := len(tensors) == 1 && tensors[0].ElementType == ort.TypeFloat32 && slices.Contains(tensors[0].Shape, int64(valueCount))
-	switch {
-	case s.Labels == nil && measureJSON(longest) <= record.MaxOutputBytes:
-		return nil
-	case s.Labels != nil && (!isVector || len(s.Labels) != valueCount):
-		return fmt.Errorf("%d labels need one output with that many scores, but the model has %d with %d values", len(s.Labels), len(tensors), valueCount)
-	case !isVector:
-		return fmt.Errorf("the model's %d output values may exceed the %d bytes of a job's output; select fewer in the graph, with ArgMax or TopK", valueCount, record.MaxOutputBytes)
+	if s.Labels != nil && (!isVector || len(s.Labels) != valueCount) {
+		return 0, fmt.Errorf("%d labels need one output with that many scores, but the model has %d with %d values", len(s.Labels), len(tensors), valueCount)
 	}
-	s.IsClassifier, longest.Values = true, nil
-	for _, label := range append([]string{""}, s.Labels...) {
-		if longest.Top = slices.Repeat([]scoredClass{{longestIndex, label, longestValue}}, topClassCount); measureJSON(longest) > record.MaxOutputBytes {
-			return fmt.Errorf("%d labels as long as %q may exceed the %d bytes of a job's output", topClassCount, label, record.MaxOutputBytes)
+	imageBytes := measureJSON(longest)
+	if s.IsClassifier = s.Labels != nil || isVector && imageBytes > record.MaxOutputBytes; s.IsClassifier {
+		imageBytes, longest.Values = 0, nil
+		for _, label := range append([]string{""}, s.Labels...) {
+			longest.Top = slices.Repeat([]scoredClass{{longestIndex, label, longestValue}}, topClassCount)
+			imageBytes = max(imageBytes, measureJSON(longest))
 		}
 	}
-	return nil
+	sample, err := s.formatOutput(tensors)
+	if jobBytes := computeJobBytes(len(sample), maxNamedInputs); err == nil && jobBytes > record.MaxDeclaredOutputBytes {
+		err = fmt.Errorf("the model's %d output values take %d bytes in a job, above the limit of %d; select fewer in the graph, with ArgMax or TopK",
+			valueCount, jobBytes, record.MaxDeclaredOutputBytes)
+	}
+	return min(computeJobBytes(imageBytes, maxNamedInputs), record.MaxDeclaredOutputBytes), err
+}
+
+// computeJobBytes returns the size of a job's output if each image has one of imageBytes, and the longest name.
+func computeJobBytes(imageBytes, maxNamedInputs int) int {
+	if maxNamedInputs == 0 {
+		return imageBytes
+	}
+	return len(`{"inputs":{}}`) + maxNamedInputs*(len(`"":,`)+record.MaxNameBytes+imageBytes)
 }
 
 func measureJSON(result output) int {

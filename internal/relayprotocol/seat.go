@@ -47,6 +47,7 @@ const (
 	KindFleet
 	KindView
 	KindDeviceKeys
+	KindKernels
 )
 
 // Delivery is what a relay gives a seat.
@@ -126,8 +127,8 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 	return codec.Decode(body, value)
 }
 
-// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View or *DeviceKeys. A seat sends the last
-// three only to its own workers.
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys or *Kernels. A seat sends the last
+// four only to its own workers.
 func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
@@ -144,6 +145,8 @@ func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 		message = new(View)
 	case KindDeviceKeys:
 		message = new(DeviceKeys)
+	case KindKernels:
+		message = new(Kernels)
 	default:
 		return nil, fmt.Errorf("unknown frame kind %d", kind)
 	}

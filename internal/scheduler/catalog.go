@@ -103,3 +103,11 @@ func (s *Scheduler) describeOffer(entry manifest.CatalogEntry, canRun bool) Kern
 	}
 	return offer
 }
+
+// ListWorkerOffers returns the kernels that each worker of owner offers, by index.
+func (s *Scheduler) ListWorkerOffers(owner record.Owner) (offers []payload.KernelOffers) {
+	for _, w := range s.fleet[owner].Workers {
+		offers = append(offers, w.Kernels)
+	}
+	return offers
+}

@@ -219,6 +219,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		FetchInput:       s.fetchInput,
+		ListKernels:      s.listKernels,
 		ListRelays:       s.listRelays,
 		Outcomes:         ledger.NewOutcomeReader(s.ledger),
 		Recorder:         s.recorder,
@@ -277,7 +278,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
 		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
-		Backend: operatorBackend{s.state, s.enroller, s}, ProposeAmendment: s.proposeAmendment,
+		Backend: operatorBackend{s.state, s.enroller, s}, ProposeAmendment: s.proposeAmendment, ListKernels: s.listOwnKernels, ApproveKernel: s.approveKernel,
 		Ledger: s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}
 

@@ -132,18 +132,23 @@ func (b *Bundle) hashFiles() (err error) {
 		if err != nil {
 			return err
 		}
-		hash := sha256.New()
-		_, err = io.Copy(hash, file)
+		line, err := computeListingLine(version.path, file)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
-		line := fmt.Sprintf("%x  ./%s\n", hash.Sum(nil), version.path)
 		if listing = append(listing, line...); version.path != comparisonFileName {
 			comparedListing = append(comparedListing, line...)
 		}
 	}
 	b.Digest, b.comparedDigest = sha256.Sum256(listing), sha256.Sum256(comparedListing)
 	return nil
+}
+
+// computeListingLine returns what sha256sum prints for the file at path.
+func computeListingLine(path string, content io.Reader) (string, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return fmt.Sprintf("%x  ./%s\n", hash.Sum(nil), path), err
 }
 
 // hashAttributes follows hashFiles, after which any modification changes a file's version.

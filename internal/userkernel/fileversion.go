@@ -19,6 +19,9 @@ const (
 	coarseTimeStep = 2 * time.Second
 )
 
+// forbiddenPathCharacters would make the listing of the files ambiguous.
+const forbiddenPathCharacters = "\r\n\\"
+
 var errModified = errors.New("the files changed after they were hashed")
 
 // fileVersion detects a modification of a file or directory without reading it. Unlike the modification
@@ -36,7 +39,7 @@ func listFiles(directory string) (files []fileVersion, err error) {
 			return err
 		}
 		fullPath := filepath.Join(directory, path)
-		if !entry.IsDir() && (!entry.Type().IsRegular() && !isInternalLink(directory, path) || strings.ContainsAny(path, "\r\n\\")) {
+		if !entry.IsDir() && (!entry.Type().IsRegular() && !isInternalLink(directory, path) || strings.ContainsAny(path, forbiddenPathCharacters)) {
 			return fmt.Errorf("%q must be a regular file or a relative link to one in the kernel's directory, and its name must have no line break or backslash", fullPath)
 		}
 		var status unix.Stat_t

@@ -47,6 +47,8 @@ type Registry struct {
 	mutex      sync.Mutex
 	offered    atomic.Pointer[[]*Pool]
 	firstTests firstTests
+	// approvals is nil until SetApprovals.
+	approvals atomic.Pointer[[]payload.Approval]
 }
 
 func (r *Registry) listPools() []*Pool {
@@ -102,15 +104,19 @@ func (r *Registry) checkPin(bundle *Bundle) error {
 func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
 	var maintainers, loads sync.WaitGroup
 	defer maintainers.Wait()
-	isMaintained := map[string]bool{}
+	installs := installer{Registry: r, cancels: map[installation]context.CancelFunc{}}
+	defer installs.group.Wait()
+	var maintained sync.Map
 	maintain := func(directory string, reportLoaded func()) {
-		if !isMaintained[directory] {
-			isMaintained[directory] = true
-			maintainers.Go(func() { r.maintainKernel(ctx, directory, reportLoaded) })
+		if _, isMaintained := maintained.LoadOrStore(directory, true); !isMaintained {
+			maintainers.Go(func() {
+				defer maintained.Delete(directory)
+				r.maintainKernel(ctx, directory, reportLoaded)
+			})
 		}
 	}
 	directories, err := r.listDirectories()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		r.Logger.Error("cannot read kernel_directory", "error", err)
 	}
 	for _, directory := range directories {
@@ -121,6 +127,7 @@ func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
 	close(tested)
 	for awaitNextScan(ctx) {
 		reclaimIdleProcesses(r.listPools(), time.Now().Add(-minIdleTime), r.Host.IdleMemoryBytes)
+		installs.followApprovals(ctx)
 		directories, _ = r.listDirectories()
 		for _, directory := range directories {
 			maintain(directory, nil)
@@ -129,14 +136,19 @@ func (r *Registry) Serve(ctx context.Context, tested chan<- struct{}) {
 }
 
 // listDirectories omits hidden directories, in which a kernel can be staged.
-func (r *Registry) listDirectories() (directories []string, err error) {
-	entries, err := os.ReadDir(r.Host.Directory)
-	for _, entry := range entries {
-		if !entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
-			directories = append(directories, filepath.Join(r.Host.Directory, entry.Name()))
+func (r *Registry) listDirectories() (directories []string, failures error) {
+	for _, parent := range []string{r.Host.Directory, r.Host.InstallDirectory} {
+		entries, err := os.ReadDir(parent)
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+		}
+		for _, entry := range entries {
+			if !entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
+				directories = append(directories, filepath.Join(parent, entry.Name()))
+			}
 		}
 	}
-	return directories, err
+	return directories, failures
 }
 
 // awaitNextScan reports false if ctx ends first.
@@ -149,7 +161,7 @@ func awaitNextScan(ctx context.Context) bool {
 	}
 }
 
-// maintainKernel offers the kernel in directory whenever it is valid, until ctx ends. reportLoaded is nil unless
+// maintainKernel offers the kernel in directory whenever it is valid, until ctx ends or directory is gone. reportLoaded is nil unless
 // the kernel was installed at the start.
 func (r *Registry) maintainKernel(ctx context.Context, directory string, reportLoaded func()) {
 	var loggedError string
@@ -161,7 +173,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 		r.endFirstTest(firstBundle)
 	}()
 	for ; ctx.Err() == nil || reportLoaded != nil; reportLoaded = nil {
-		bundle, err := Load(directory)
+		bundle, err := r.loadBundle(directory)
 		if reportLoaded != nil {
 			firstBundle = bundle
 			r.beginFirstTest(firstBundle)
@@ -186,6 +198,9 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			continue
 		}
 		r.withdrawPool(previous)
+		if errors.Is(err, fs.ErrNotExist) && isMissing(directory) {
+			return
+		}
 		if err != nil && err.Error() != loggedError && ctx.Err() == nil {
 			loggedError = err.Error()
 			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)

@@ -219,6 +219,8 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 		w.relay.Directory.SetFleet(message)
 	case *relayprotocol.View:
 		w.relay.Directory.SetView(now, message)
+	case *relayprotocol.Kernels:
+		w.applyKernelsLocked(message)
 	case *relayprotocol.DeviceKeys:
 		w.relay.SetDeviceKeys(now, *message)
 	}

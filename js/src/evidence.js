@@ -70,7 +70,7 @@ export async function verifyEvidence(manifest, evidence) {
     requireCondition(!job?.request.nonce, `a request has a nonce only in version ${FORGERY_VERSION}`);
   }
   const votedDigest = (forgery ?? votes[0])?.request_digest;
-  if (votedDigest) requireBuiltInKernel(manifest, job);
+  if (votedDigest) requireBuiltInKernel(manifest, job, forgery !== undefined);
   if (job === undefined) return;
   requireCondition(!job.request.seal || job.request.parameters + job.request.reference === "", "the parameters and reference of a sealed request must be empty");
   const requestDigest = await computeDigest(encodeRequest(manifest, job));
@@ -81,14 +81,17 @@ export async function verifyEvidence(manifest, evidence) {
  * Honest votes may differ for a user's kernel. A job keeps its kernel after an amendment has retired it.
  * @param {Manifest} manifest
  * @param {Evidence["job"]} job
+ * @param {boolean} isWorkerVote which may also be for a released kernel, that no manifest shows
  */
-function requireBuiltInKernel(manifest, job) {
+function requireBuiltInKernel(manifest, job, isWorkerVote) {
   const kernels = [...(manifest.earlier ?? []), manifest].flatMap((epoch) => epoch.kernels);
   for (const { name, version } of kernels.filter(isUserKernel)) {
     requireCondition(job !== undefined, "evidence about votes must name its job, since the consortium has had a user's kernel");
     const isOtherKernel = job.request.kernel !== name || job.request.kernel_version !== version;
     requireCondition(isOtherKernel, `${name} is a user's kernel, for which honest votes may differ`);
   }
+  const isListed = kernels.some(({ name, version }) => job?.request.kernel === name && job.request.kernel_version === version);
+  requireCondition(isListed || !isWorkerVote, "evidence about a worker's vote must name a job of a built-in kernel");
 }
 
 /**

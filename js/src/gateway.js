@@ -1,7 +1,6 @@
 // A client of `tallyport gateway` that trusts none of its answers. It needs only fetch and WebCrypto.
 import { MAX_PROOF_FILE_BYTES, VerificationError, escapeUnprintable } from "./bytes.js";
-import { copyJob, requireJob } from "./job.js";
-import { computeDigest } from "./merkle.js";
+import { computeInputDigests, copyJob, joinInput, requireJob } from "./job.js";
 import { verifyProof } from "./proof.js";
 
 /** @typedef {import("./job.js").CopiedJob & {key: string}} KeyedJob */
@@ -74,12 +73,13 @@ export class Gateway {
     const copy = await copyJob(job);
     const captureTime = copy.captureTime ?? (copy.key === undefined ? new Date() : undefined);
     const keyedJob = { ...copy, captureTime, key: copy.key ?? crypto.randomUUID(), device: copy.device ?? this.#device };
-    const inputDigest = computeDigest(copy.input); // It is computed during the upload.
+    const body = await joinInput(copy);
+    const digests = computeInputDigests(copy, body); // They are computed during the upload.
     let isStored = false;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       const startedAt = performance.now();
-      const result = await this.#runAttempt(keyedJob, isStored, deadline);
-      if (result instanceof Uint8Array) return this.#verifyAnswer(keyedJob, await inputDigest, result);
+      const result = await this.#runAttempt(keyedJob, body, isStored, deadline);
+      if (result instanceof Uint8Array) return this.#verifyAnswer(keyedJob, await digests, result);
       isStored ||= result.isStored ?? false;
       const now = performance.now();
       const retryAt = Math.max(startedAt + (backoffMs * (1 + Math.random())) / 2, now + (result.minDelayMs ?? 0));
@@ -94,18 +94,19 @@ export class Gateway {
   /**
    * Returns the unverified file of a certificate, or else why another attempt is needed.
    * @param {KeyedJob} job
+   * @param {import("./bytes.js").Bytes} body
    * @param {boolean} isStored
    * @param {number} deadline
    * @returns {Promise<Uint8Array | Retry>}
    */
-  async #runAttempt(job, isStored, deadline) {
+  async #runAttempt(job, body, isStored, deadline) {
     const remainingMs = Math.max(0, Math.ceil(deadline - performance.now()));
     const wait = `wait=${Math.min(remainingMs, MAX_WAIT_MS)}ms`;
     const url = isStored ? `${this.#jobsURL}/${encodeURIComponent(job.key)}?${wait}` : `${this.#jobsURL}?${encodeOptions(job)}&${wait}`;
     let response, content;
     try {
       response = await fetch(url, {
-        ...(isStored ? {} : { method: "POST", body: job.input }),
+        ...(isStored ? {} : { method: "POST", body }),
         headers: { Authorization: `Bearer ${this.#token}` },
         credentials: "omit", // Otherwise a browser asks its user for a password after a wrong token.
         redirect: "manual",
@@ -124,14 +125,14 @@ export class Gateway {
 
   /**
    * @param {KeyedJob} job
-   * @param {Uint8Array} inputDigest
+   * @param {import("./job.js").InputDigests} digests
    * @param {Uint8Array} content
    */
-  async #verifyAnswer(job, inputDigest, content) {
+  async #verifyAnswer(job, digests, content) {
     let proof;
     try {
       proof = await verifyProof(this.#manifest, content);
-      requireJob(proof, job, inputDigest);
+      requireJob(proof, job, digests);
     } catch (error) {
       throw error instanceof VerificationError ? new VerificationError(`the gateway's answer for key "${job.key}" is rejected: ${error.message}`) : error;
     }
@@ -142,9 +143,10 @@ export class Gateway {
 }
 
 /** @param {KeyedJob} job */
-function encodeOptions({ key, kernel, kernelVersion, parameters, reference, costMs, captureTime }) {
+function encodeOptions({ input, key, kernel, kernelVersion, parameters, reference, costMs, captureTime }) {
   const cost = costMs === undefined ? undefined : `${costMs}ms`;
-  const options = { key, kernel, kernel_version: kernelVersion, parameters, reference, cost, capture_time: captureTime?.toISOString() };
+  const inputs = input instanceof Map ? [...input].map(([name, content]) => `${name}:${content.length}`).join() : undefined;
+  const options = { key, inputs, kernel, kernel_version: kernelVersion, parameters, reference, cost, capture_time: captureTime?.toISOString() };
   // URLSearchParams would replace an unpaired surrogate, and so submit another text.
   return Object.entries(options).flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`)).join("&");
 }

@@ -5,7 +5,7 @@ import { computeDigest } from "./merkle.js";
 /**
  * What a certificate must be for. An absent field is neither sent to a gateway nor compared, except for parameters.
  * @typedef {object} Job
- * @property {Uint8Array | ArrayBuffer | Blob} input
+ * @property {Content | Map<string, Content> | Record<string, Content>} input one input, or up to 16 by name, whose order counts
  * @property {string} kernel
  * @property {string} [parameters] such as "min_c=2&max_c=8". They are always compared, so state a gateway's default for the device too.
  * @property {string} [reference]
@@ -17,7 +17,10 @@ import { computeDigest } from "./merkle.js";
  * @property {string} [key] the gateway's idempotency key, which a certificate does not contain
  */
 
-/** @typedef {Job & {input: import("./bytes.js").Bytes}} CopiedJob */
+/** @typedef {Uint8Array | ArrayBuffer | Blob} Content */
+/** @typedef {import("./bytes.js").Bytes} Bytes */
+/** @typedef {Omit<Job, "input"> & {input: Bytes | Map<string, Bytes>}} CopiedJob */
+/** @typedef {{whole: Uint8Array, byteCount: number, named: string[]}} InputDigests `named` has each input's name and SHA-256. */
 
 /** @type {Record<string, string>} */
 const JOB_FIELD_TYPES = {
@@ -50,10 +53,44 @@ export async function copyJob({ input, ...fields }) {
     if (value !== undefined && type !== expectedType) throw new TypeError(`job.${name} is of type ${type}, expected ${expectedType}`);
   }
   if (!fields.kernel) throw new TypeError("job.kernel is missing");
-  if (input instanceof Blob) return { ...fields, input: new Uint8Array(await input.arrayBuffer()) };
-  if (input instanceof ArrayBuffer) return { ...fields, input: new Uint8Array(input.slice(0)) };
-  if (input instanceof Uint8Array) return { ...fields, input: new Uint8Array(input) };
-  throw new TypeError(`job.input is of type ${getTypeName(input)}, expected a Uint8Array, ArrayBuffer or Blob, such as the content of a file`);
+  const entries = input instanceof Map ? [...input] : getTypeName(input) === "Object" ? Object.entries(input) : [];
+  if (entries.length === 0) return { ...fields, input: await copyContent(input, "job.input") };
+  const copies = entries.map(async ([name, content]) => {
+    if (!/^[A-Za-z0-9][\w.-]{0,63}$/.test(name)) throw new TypeError(`job.input has the name "${name}", expected 1 to 64 letters, digits, dots, dashes and underscores`);
+    return /** @type {const} */ ([name, await copyContent(content, `job.input.${name}`)]);
+  });
+  return { ...fields, input: new Map(await Promise.all(copies)) };
+}
+
+/**
+ * @param {unknown} content
+ * @param {string} label
+ * @returns {Promise<Bytes>}
+ */
+async function copyContent(content, label) {
+  if (content instanceof Blob) return new Uint8Array(await content.arrayBuffer());
+  if (content instanceof ArrayBuffer) return new Uint8Array(content.slice(0));
+  if (content instanceof Uint8Array) return new Uint8Array(content);
+  throw new TypeError(`${label} is of type ${getTypeName(content)}, expected a Uint8Array, ArrayBuffer or Blob, such as the content of a file`);
+}
+
+/**
+ * Returns the input, or the concatenation of the named inputs.
+ * @param {CopiedJob} job
+ * @returns {Promise<Bytes>}
+ */
+export async function joinInput({ input }) {
+  return input instanceof Map ? new Uint8Array(await new Blob([...input.values()]).arrayBuffer()) : input;
+}
+
+/**
+ * @param {CopiedJob} job
+ * @param {Bytes} joined the result of joinInput
+ * @returns {Promise<InputDigests>}
+ */
+export async function computeInputDigests({ input }, joined) {
+  const named = [...(input instanceof Map ? input : [])].map(async ([name, content]) => `${name} ${encodeHex(await computeDigest(content))}`);
+  return { whole: await computeDigest(joined), byteCount: joined.length, named: await Promise.all(named) };
 }
 
 /**
@@ -63,24 +100,25 @@ export async function copyJob({ input, ...fields }) {
  */
 export async function verifyJob(proof, job) {
   const copy = await copyJob(job);
-  requireJob(proof, copy, await computeDigest(copy.input));
+  requireJob(proof, copy, await computeInputDigests(copy, await joinInput(copy)));
 }
 
 /**
  * @param {import("./proof.js").Proof} proof
  * @param {CopiedJob} job
- * @param {Uint8Array} inputDigest of job.input
+ * @param {InputDigests} digests of job.input
  * @returns {asserts proof is import("./certificate.js").Certificate}
  */
-export function requireJob(proof, job, inputDigest) {
+export function requireJob(proof, job, digests) {
   requireCondition(proof.format === "tallyport-certificate", "the file is evidence, expected a certificate");
   const { job_id: jobID, request } = proof;
   requireCondition(!request.seal || proof.job_key, `the certificate of ${jobID} is sealed and has no job_key, so its parameters cannot be compared`);
   const [owner, device] = jobID.split("/");
   const comparisons = [
-    ["input_bytes", request.input_bytes, job.input.length],
-    ["input_sha256", encodeHex(request.input_sha256), encodeHex(inputDigest)],
-    ["number of named inputs", request.named_inputs?.length ?? 0, 0],
+    ["input_bytes", request.input_bytes, digests.byteCount],
+    ["input_sha256", encodeHex(request.input_sha256), encodeHex(digests.whole)],
+    ["number of named inputs", request.named_inputs?.length ?? 0, digests.named.length],
+    ["named_inputs", (request.named_inputs ?? []).map(({ name, sha256 }) => `${name} ${encodeHex(sha256)}`).join(), digests.named.join()],
     ["kernel", request.kernel, job.kernel],
     ["parameters", request.parameters, job.parameters ?? ""],
     ["reference", request.reference, job.reference],

@@ -16,7 +16,7 @@ export async function startCluster(t) {
   const directory = mkdtempSync(join(tmpdir(), "tallyport-js-"));
   const binaryPath = join(directory, "tallyport");
   execFileSync("go", ["build", "-o", binaryPath, "./cmd/tallyport"], { cwd: REPOSITORY_DIRECTORY });
-  const args = ["dev", "--directory", "cluster", "--workers", "7"];
+  const args = ["dev", "--directory", "cluster", "--workers", "7", "--kernel", `${REPOSITORY_DIRECTORY}internal/userkernel/testdata/sides`];
   const child = spawn(binaryPath, args, { cwd: directory, stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(child, "exit");
   const stopCluster = () => {

@@ -55,6 +55,15 @@ test("a running cluster with a gateway", { timeout: 300_000 }, async (t) => {
   const { directory, url, manifest, token, otherToken, createClient, runTallyport } = await startGateway(t);
   const client = await createClient();
 
+  await t.test("named inputs and a large output", async () => {
+    const job = { input: { left: Buffer.from("abc"), front: new Blob(["de".repeat(50_000)]) }, kernel: "sides", parameters: "60000" };
+    const certificate = await client.submit(job);
+    assert.deepEqual(JSON.parse(certificate.output), { names: "left:3 front:100000", padding: " ".repeat(60_000) });
+    const input = new Map([["left", Buffer.from("abcde")], ["front", Buffer.from("de".repeat(49_999))]]);
+    await assert.rejects(verifyJob(certificate, { ...job, input }), /it has named_inputs/);
+    await assert.rejects(client.submit({ ...job, input: { "a,b": Buffer.from("a") } }), /has the name "a,b"/);
+  });
+
   await t.test("the command verifies the certificates of tallyport submit", () => {
     const certificatePath = join(directory, "certificate.json");
     const manifestPath = join(directory, "cluster/consortium.toml");

@@ -40,9 +40,6 @@ function* generateMutations(value) {
   }
 }
 
-/** A forgery without its job is a vector too. */
-const validTexts = new Set([JSON.stringify(JSON.parse(readVectorText("valid/evidence-forgery-no-job.json")))]);
-
 for (const name of readdirSync(getVectorPath("valid"))) {
   test(`accepts ${name}, and rejects a change to any of its fields`, async () => {
     const original = JSON.parse(readVectorText(`valid/${name}`));
@@ -50,7 +47,7 @@ for (const name of readdirSync(getVectorPath("valid"))) {
     assert.equal(proof.format, original.format);
     for (const mutation of generateMutations(original)) {
       const text = JSON.stringify(mutation);
-      if (!validTexts.has(text)) await assert.rejects(verifyText(text), VerificationError, text);
+      await assert.rejects(verifyText(text), VerificationError, text);
     }
   });
 

@@ -12,6 +12,7 @@ import urllib3
 import tallyport
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+SIDES_KERNEL_DIRECTORY = REPOSITORY_DIRECTORY / "internal/userkernel/testdata/sides"
 DEVICE_FLAGS = {"gate-1": [], "gate.2": [], "reefer": ["--kernel", "line-count", "--parameters", "min_c=2&max_c=8"]}
 
 
@@ -25,7 +26,7 @@ def find_free_port():
 
 
 class Port:
-    """The set-up of docs/gateway.md. A user's kernel gives the manifest format version 2."""
+    """The set-up of docs/gateway.md. The users' kernels give the manifest format version 3."""
 
     def __init__(self, directory):
         self.directory = directory
@@ -37,7 +38,7 @@ class Port:
 
     def start(self):
         kernel_directory = REPOSITORY_DIRECTORY / "examples/kernels/line-count"
-        arguments = ["./tallyport", "dev", "--directory", "port", "--workers", "7", "--kernel", kernel_directory]
+        arguments = ["./tallyport", "dev", "--directory", "port", "--workers", "7", "--kernel", kernel_directory, "--kernel", SIDES_KERNEL_DIRECTORY]
         self.cluster_process = subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE, text=True)
         assert any(line.startswith("ready") for line in self.cluster_process.stdout)
         self.manifest = tallyport.load_manifest(self.directory / "port/consortium.toml")

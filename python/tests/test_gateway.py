@@ -42,6 +42,16 @@ def test_large_input_of_user_kernel(port):
     assert json.loads(port.create_client().submit(Job(b"123456789\n" * 300_000, "line-count")).output) == {"lines": 300_000}
 
 
+def test_named_inputs_and_large_output(port):
+    job = Job({"left": b"abc", "front": b"de" * 50_000}, "sides", parameters="60000")
+    certificate = port.create_client().submit(job)
+    assert json.loads(certificate.output) == {"names": "left:3 front:100000", "padding": " " * 60_000}
+    with pytest.raises(VerificationError, match="it has named_inputs"):
+        verify_certificate(port.manifest, certificate.content, replace(job, input={"left": b"abcde", "front": b"de" * 49_999}))
+    with pytest.raises(ValueError, match="has the name 'a,b'"):
+        Job({"a,b": b""}, "sides")
+
+
 def test_rejected_input_is_certified_output(port):
     assert "error" in json.loads(port.create_client().submit(Job(b"no image", "plate-read")).output)
 

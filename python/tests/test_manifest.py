@@ -22,7 +22,7 @@ def test_saved_variants_keep_id():
         ("max_workers = 256", "max_workers = 65536", "0 to 65535"),
         ("max_workers = 256", "max_workers = 256\nmax_worker = 1", "max_worker' is unknown"),
         ("max_workers = 256", "max_workers = 256\nshare = 1", "format_version is 1, expected 2"),
-        ("format_version = 1", "format_version = 3", "later release"),
+        ("format_version = 1", "format_version = 4", "later release"),
         ("'owner1'", "'owner0'", "repeats an owner's name"),
         ("root_key = .*", f"root_key = '01{'0' * 62}'", "prime order"),
         (r"root_key = (.*)\nseat_signing_key = .*", r"root_key = \1\nseat_signing_key = \1", "repeats a key"),

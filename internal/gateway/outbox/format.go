@@ -58,6 +58,12 @@ func (l *label) code(c *codec.Codec) {
 	l.fingerprint.Code(c)
 }
 
+// Part is the name and the size of one named input.
+type Part struct {
+	Name  string
+	Bytes uint32
+}
+
 // entry is the stored state of a job without a result.
 type entry struct {
 	label
@@ -78,6 +84,8 @@ type entry struct {
 	minSequence uint64
 	// restartCount counts the earlier job IDs that ended with input_unavailable.
 	restartCount uint8
+	// parts is stored only if there are some.
+	parts []Part
 }
 
 func newEntry(submission Submission) entry {
@@ -85,15 +93,21 @@ func newEntry(submission Submission) entry {
 	return entry{
 		label: label{submission.Device, submission.Key, submission.Fingerprint}, acceptedAtMs: time.Now().UnixMilli(),
 		kernel: job.Kernel, parameters: job.Parameters, reference: job.Reference, kernelVersion: job.KernelVersion,
-		costNs: int64(job.Cost), captureTimeMs: job.CaptureTime.UnixMilli(),
+		costNs: int64(job.Cost), captureTimeMs: job.CaptureTime.UnixMilli(), parts: submission.Parts,
 	}
 }
 
 func (e *entry) buildJob(input []byte) client.Job {
-	return client.Job{
+	job := client.Job{
 		Kernel: e.kernel, KernelVersion: e.kernelVersion, Cost: time.Duration(e.costNs), Parameters: e.parameters,
 		Reference: e.reference, CaptureTime: time.UnixMilli(e.captureTimeMs), Input: input,
 	}
+	if len(input) == int(e.inputBytes) {
+		for _, part := range e.parts {
+			job.Input, job.NamedInputs, input = nil, append(job.NamedInputs, client.NamedInput{Name: part.Name, Data: input[:part.Bytes]}), input[part.Bytes:]
+		}
+	}
+	return job
 }
 
 func (e *entry) isInline() bool { return e.inputBytes <= maxInlineBytes }
@@ -115,6 +129,12 @@ func (e *entry) Code(c *codec.Codec) {
 	c.Bytes("input", &e.inlineInput, maxInlineBytes)
 	c.Uint64(&e.minSequence)
 	c.Uint8(&e.restartCount)
+	if c.HasInput() || len(e.parts) > 0 {
+		codec.List(c, "named inputs", &e.parts, record.MaxNamedInputs, func(part *Part, c *codec.Codec) {
+			record.CodeName(c, "input name", &part.Name)
+			c.Uint32(&part.Bytes)
+		})
+	}
 }
 
 // Result is how a job ended.

@@ -169,6 +169,8 @@ type Submission struct {
 	Fingerprint record.Digest
 	// Job needs a CaptureTime. Its Input and Observer are ignored.
 	Job client.Job
+	// Parts is empty, or divides the whole input into named ones.
+	Parts []Part
 }
 
 // Accept returns the job of the submission's key, which it starts unless that key has one. It takes over input. Unless

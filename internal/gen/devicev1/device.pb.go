@@ -970,7 +970,7 @@ var File_tallyport_device_v1_device_proto protoreflect.FileDescriptor
 
 const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\n" +
-	" tallyport/device/v1/device.proto\x12\x13tallyport.device.v1\x1a tallyport/device/v1/status.proto\"+\n" +
+	" tallyport/device/v1/device.proto\x12\x13tallyport.device.v1\x1a!tallyport/device/v1/kernels.proto\x1a tallyport/device/v1/status.proto\"+\n" +
 	"\x0fExchangeRequest\x12\x18\n" +
 	"\aqueries\x18\x01 \x01(\fR\aqueries\",\n" +
 	"\x10ExchangeResponse\x12\x18\n" +
@@ -1032,7 +1032,7 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x12\n" +
 	"\x10GetStatusRequest\"H\n" +
 	"\x11GetStatusResponse\x123\n" +
-	"\x06status\x18\x01 \x01(\v2\x1b.tallyport.device.v1.StatusR\x06status2\x8a\x05\n" +
+	"\x06status\x18\x01 \x01(\v2\x1b.tallyport.device.v1.StatusR\x06status2\xec\x05\n" +
 	"\rDeviceService\x12[\n" +
 	"\bExchange\x12$.tallyport.device.v1.ExchangeRequest\x1a%.tallyport.device.v1.ExchangeResponse(\x010\x01\x12Q\n" +
 	"\x06Submit\x12\".tallyport.device.v1.SubmitRequest\x1a#.tallyport.device.v1.SubmitResponse\x12Q\n" +
@@ -1040,7 +1040,8 @@ const file_tallyport_device_v1_device_proto_rawDesc = "" +
 	"\rGetDeviceHead\x12).tallyport.device.v1.GetDeviceHeadRequest\x1a*.tallyport.device.v1.GetDeviceHeadResponse\x12W\n" +
 	"\bFindJobs\x12$.tallyport.device.v1.FindJobsRequest\x1a%.tallyport.device.v1.FindJobsResponse\x12Y\n" +
 	"\bGetInput\x12$.tallyport.device.v1.GetInputRequest\x1a%.tallyport.device.v1.GetInputResponse0\x01\x12Z\n" +
-	"\tGetStatus\x12%.tallyport.device.v1.GetStatusRequest\x1a&.tallyport.device.v1.GetStatusResponseB:Z8github.com/kaldmark-port/tallyport/internal/gen/devicev1b\x06proto3"
+	"\tGetStatus\x12%.tallyport.device.v1.GetStatusRequest\x1a&.tallyport.device.v1.GetStatusResponse\x12`\n" +
+	"\vListKernels\x12'.tallyport.device.v1.ListKernelsRequest\x1a(.tallyport.device.v1.ListKernelsResponseB:Z8github.com/kaldmark-port/tallyport/internal/gen/devicev1b\x06proto3"
 
 var (
 	file_tallyport_device_v1_device_proto_rawDescOnce sync.Once
@@ -1073,6 +1074,8 @@ var file_tallyport_device_v1_device_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 14: tallyport.device.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 15: tallyport.device.v1.GetStatusResponse
 	(*Status)(nil),                // 16: tallyport.device.v1.Status
+	(*ListKernelsRequest)(nil),    // 17: tallyport.device.v1.ListKernelsRequest
+	(*ListKernelsResponse)(nil),   // 18: tallyport.device.v1.ListKernelsResponse
 }
 var file_tallyport_device_v1_device_proto_depIdxs = []int32{
 	6,  // 0: tallyport.device.v1.SubmitResponse.job:type_name -> tallyport.device.v1.Job
@@ -1089,15 +1092,17 @@ var file_tallyport_device_v1_device_proto_depIdxs = []int32{
 	10, // 11: tallyport.device.v1.DeviceService.FindJobs:input_type -> tallyport.device.v1.FindJobsRequest
 	12, // 12: tallyport.device.v1.DeviceService.GetInput:input_type -> tallyport.device.v1.GetInputRequest
 	14, // 13: tallyport.device.v1.DeviceService.GetStatus:input_type -> tallyport.device.v1.GetStatusRequest
-	1,  // 14: tallyport.device.v1.DeviceService.Exchange:output_type -> tallyport.device.v1.ExchangeResponse
-	3,  // 15: tallyport.device.v1.DeviceService.Submit:output_type -> tallyport.device.v1.SubmitResponse
-	5,  // 16: tallyport.device.v1.DeviceService.GetJob:output_type -> tallyport.device.v1.GetJobResponse
-	9,  // 17: tallyport.device.v1.DeviceService.GetDeviceHead:output_type -> tallyport.device.v1.GetDeviceHeadResponse
-	11, // 18: tallyport.device.v1.DeviceService.FindJobs:output_type -> tallyport.device.v1.FindJobsResponse
-	13, // 19: tallyport.device.v1.DeviceService.GetInput:output_type -> tallyport.device.v1.GetInputResponse
-	15, // 20: tallyport.device.v1.DeviceService.GetStatus:output_type -> tallyport.device.v1.GetStatusResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	17, // 14: tallyport.device.v1.DeviceService.ListKernels:input_type -> tallyport.device.v1.ListKernelsRequest
+	1,  // 15: tallyport.device.v1.DeviceService.Exchange:output_type -> tallyport.device.v1.ExchangeResponse
+	3,  // 16: tallyport.device.v1.DeviceService.Submit:output_type -> tallyport.device.v1.SubmitResponse
+	5,  // 17: tallyport.device.v1.DeviceService.GetJob:output_type -> tallyport.device.v1.GetJobResponse
+	9,  // 18: tallyport.device.v1.DeviceService.GetDeviceHead:output_type -> tallyport.device.v1.GetDeviceHeadResponse
+	11, // 19: tallyport.device.v1.DeviceService.FindJobs:output_type -> tallyport.device.v1.FindJobsResponse
+	13, // 20: tallyport.device.v1.DeviceService.GetInput:output_type -> tallyport.device.v1.GetInputResponse
+	15, // 21: tallyport.device.v1.DeviceService.GetStatus:output_type -> tallyport.device.v1.GetStatusResponse
+	18, // 22: tallyport.device.v1.DeviceService.ListKernels:output_type -> tallyport.device.v1.ListKernelsResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1108,6 +1113,7 @@ func file_tallyport_device_v1_device_proto_init() {
 	if File_tallyport_device_v1_device_proto != nil {
 		return
 	}
+	file_tallyport_device_v1_kernels_proto_init()
 	file_tallyport_device_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -44,6 +44,8 @@ type Options struct {
 	// Mean and StandardDeviation have one element, or one for each channel.
 	Mean, StandardDeviation []float32
 	IsBGR, ShouldCrop       bool
+	// MaxNamedInputs is the most images of one job, or 0 for one without a name.
+	MaxNamedInputs uint8
 	// Precision is an exact.Precision, PrecisionAuto or PrecisionFloat32.
 	Precision string
 	// MaxError limits the relative error of the outputs.
@@ -55,10 +57,11 @@ type Options struct {
 type builder struct {
 	Options
 	// directory becomes OutputDirectory once it is complete.
-	directory  string
-	runtime    *ort.Runtime
-	settings   onnxkernel.Settings
-	imagePaths []string
+	directory      string
+	runtime        *ort.Runtime
+	settings       onnxkernel.Settings
+	imagePaths     []string
+	maxOutputBytes int
 }
 
 // Build needs Go, and a working directory inside this module. After an error OutputDirectory does not exist.
@@ -66,6 +69,9 @@ func Build(ctx context.Context, options Options) (err error) {
 	b := &builder{Options: options}
 	if err := errors.Join(record.ValidateName(b.Name), b.checkPrecision()); err != nil {
 		return err
+	}
+	if b.MaxNamedInputs > record.MaxNamedInputs {
+		return fmt.Errorf("--max-inputs is %d, above the limit of %d", b.MaxNamedInputs, record.MaxNamedInputs)
 	}
 	if _, err := os.Lstat(b.OutputDirectory); err == nil {
 		return fmt.Errorf("%s exists; give each version a new directory", b.OutputDirectory)
@@ -128,7 +134,10 @@ func (b *builder) writeDefinition(modelBytes int) error {
 	defer kernel.Close()
 	definition := config.KernelFile{
 		Name: b.Name, Version: b.Version, Command: []string{"./${ARCH}/" + onnxkernel.ProgramFileName},
-		TimeoutMs: 10_000, MemoryMiB: baseMemoryMiB + 4*uint32(modelBytes>>20), MaxInputBytes: maxInputBytes,
+		TimeoutMs: 10_000, MemoryMiB: baseMemoryMiB + 4*uint32(modelBytes>>20), MaxInputBytes: maxInputBytes, MaxNamedInputs: b.MaxNamedInputs,
+	}
+	if b.maxOutputBytes > record.MaxOutputBytes {
+		definition.MaxOutputBytes = uint32(b.maxOutputBytes)
 	}
 	var runTime, decodeTime time.Duration
 	var imageBytes int

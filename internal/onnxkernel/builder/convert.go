@@ -45,7 +45,7 @@ func (b *builder) convertModel(ctx context.Context, original *onnxv1.Model) (*on
 	}
 	expected, err := b.collectOutputs(ctx, original, paths[1])
 	if err == nil {
-		err = b.settings.ChooseOutputFormat(expected[0])
+		b.maxOutputBytes, err = b.settings.ChooseOutputFormat(expected[0], int(b.MaxNamedInputs))
 	}
 	if err != nil || b.Precision == PrecisionFloat32 {
 		b.settings.Optimization = ort.OptimizeAll

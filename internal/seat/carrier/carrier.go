@@ -69,8 +69,8 @@ type Carrier struct {
 	// mutex is taken after the lock of Config.ReadScheduler.
 	mutex sync.Mutex
 	links map[record.WorkerID]*link // guarded by mutex
-	// fleet and view are the last that the own workers were sent. They are guarded by mutex.
-	fleet, view []byte
+	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
+	fleet, view, kernels []byte
 	// clockOrigin is computeClockOrigin as of the last clock that all links were sent. It is guarded by mutex.
 	clockOrigin time.Time
 }

@@ -80,6 +80,7 @@ func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
 			_ = l.conn.Close()
 		}
 	}
+	c.followKernelsLocked(state)
 	c.sendChangeLocked(relayprotocol.KindFleet, &c.fleet, &fleet)
 	c.sendChangeLocked(relayprotocol.KindView, &c.view, &view)
 }
@@ -109,6 +110,9 @@ func (c *Carrier) sendDirectoryLocked(state *scheduler.Scheduler, l *link) {
 		l.sendFrame(relayprotocol.KindDeviceKeys, codec.Append(nil, &chunk))
 	}
 	c.followStateLocked(state)
+	if c.kernels != nil {
+		l.sendFrame(relayprotocol.KindKernels, c.kernels)
+	}
 	l.sendFrame(relayprotocol.KindFleet, c.fleet)
 	l.sendFrame(relayprotocol.KindView, c.view)
 }

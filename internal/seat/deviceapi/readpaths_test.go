@@ -76,6 +76,7 @@ var readPaths = map[string]readPath{
 // exemptPaths gives the reason why each other path needs no test of a grant.
 var exemptPaths = map[string]string{
 	"Submit":               "It needs a device's signature over the request.",
+	"ListKernels":          "It is public, and names no job.",
 	"GetStatus":            "It is public, and names no job.",
 	`"GET /"`:              "It serves static files.",
 	`"GET /page/overview"`: "It is public, and names no job.",

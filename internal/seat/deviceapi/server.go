@@ -75,6 +75,8 @@ type Config struct {
 	Ledger   Ledger
 	Logger   *slog.Logger
 	Recorder *jobtrace.Recorder
+	// ListKernels returns nil while the seat cannot tell.
+	ListKernels func(includesOffers bool) *devicev1.ListKernelsResponse
 	// Outcomes reads the same ledger for the feed of results.
 	Outcomes *ledger.OutcomeReader
 	// FetchInput asks the workers of Owner. Its error wraps keptinput.ErrNotKept if none has the input.

@@ -185,7 +185,7 @@ func (k *kernelState) hasConflictOutside(ownerMask uint, clockMs uint64) bool {
 func (d *Detector) ListKernels(m *manifest.Manifest) (kernels []*devicev1.KernelAgreement) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, pinned := range m.Kernels {
+	for _, pinned := range m.ListKernels() {
 		agreement := &devicev1.KernelAgreement{Name: pinned.Name, Version: uint32(pinned.Version)}
 		kernels = append(kernels, agreement)
 		state := d.kernels[kernelID{pinned.Name, pinned.Version}]

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -45,6 +46,9 @@ type Config struct {
 	ListPrincipals func(record.Role) []Principal
 	// ProposeAmendment is called only while the seat is ready.
 	ProposeAmendment func(context.Context, *record.SignedAmendment) error
+	// ListKernels and ApproveKernel are called only while the seat is ready.
+	ListKernels   func() []Kernel
+	ApproveKernel func(context.Context, *payload.Approval) error
 	// StatusPage serves every other GET request, and checks credentials itself. It may be nil.
 	StatusPage http.Handler
 	Logger     *slog.Logger
@@ -70,6 +74,8 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+archivePath, newMutationHandler(config.Token, config.archiveLedger))
 	mux.Handle("POST "+prunePath, newMutationHandler(config.Token, config.pruneLedger))
 	mux.Handle("POST "+amendmentsPath, newMutationHandler(config.Token, config.proposeAmendment))
+	mux.Handle("GET "+kernelsPath, requireToken(config.Token, config.serveKernels))
+	mux.Handle("POST "+kernelsPath, newMutationHandler(config.Token, config.approveKernel))
 	if config.StatusPage != nil {
 		mux.Handle("GET /", config.StatusPage)
 	}

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from .errors import require
 from .fields import Fields
 from .layout import Tag, build_layout
-from .manifest import Owner
+from .manifest import Kernels, Owner
 from .signature import is_valid_signature
 
 
@@ -16,7 +16,7 @@ class Committee:
     consortium_id: bytes
     epoch: int
     owners: tuple[Owner, ...]
-    user_kernels: frozenset[tuple[str, int]]
+    kernels: Kernels
     amendment_digest: bytes
     """The consortium ID in epoch 0."""
     min_height: int

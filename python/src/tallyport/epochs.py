@@ -20,7 +20,7 @@ def follow_epoch_proofs(manifest: Manifest, file: Fields, *, omits_epochs: bool)
     If omits_epochs is true, the proofs are committee proofs. Otherwise the result's indexes are epochs.
     """
     consortium_id = bytes.fromhex(manifest.consortium_id)
-    committees = [Committee(consortium_id, 0, manifest.body.owners, manifest.body.user_kernels, consortium_id, 1)]
+    committees = [Committee(consortium_id, 0, manifest.body.owners, manifest.body.kernels, consortium_id, 1)]
     if "epoch_proofs" not in file:
         return committees
     used_values: set[str | bytes] = set()
@@ -60,7 +60,7 @@ def _verify_epoch_proof(previous: Committee, reader: Reader, used_values: set[st
     for key, signature in signatures:
         require(is_valid_signature(key, amendment, signature), f"{label} has an invalid signature for the key {key.hex()}")
     _verify_changes(previous.owners, body.owners, {key for key, _ in signatures}, used_values, label)
-    return Committee(previous.consortium_id, epoch, body.owners, body.user_kernels, compute_digest(amendment), checkpoint.height + 1)
+    return Committee(previous.consortium_id, epoch, body.owners, body.kernels, compute_digest(amendment), checkpoint.height + 1)
 
 
 def _verify_changes(old_owners: tuple[Owner, ...], new_owners: tuple[Owner, ...], signers: set[bytes], used_values: set[str | bytes], label: str) -> None:

@@ -78,13 +78,16 @@ def _require_accused(committee: Committee, accused: int, statement: Fields, key:
 
 
 def _verify_job(committees: list[Committee], file: Fields, version: int, request_digest: bytes) -> Request | None:
-    user_kernels = {kernel for committee in committees for kernel in committee.user_kernels}
+    user_kernels = {kernel for committee in committees for kernel in committee.kernels.pinned}
     if version < 3 or "job" not in file:
+        require(version != 4, "a file of version 4 needs the field job, since honest votes may differ for a released user's kernel")
         require(not user_kernels, "the file needs the field job, since honest votes may differ for the manifest's user kernels")
         return None
     request = parse_request(committees[-1], file.get_object("job"), allows_version_2=version == 4)
     require(request.digest == request_digest, "job is not the request that the votes are for")
     require((request.kernel, request.kernel_version) not in user_kernels, f"{request.kernel} is a user's kernel, for which honest votes may differ")
+    is_built_in = any((request.kernel, request.kernel_version) in committee.kernels.built_in for committee in committees)
+    require(is_built_in or version != 4, f"{request.kernel} is not a built-in kernel, so honest votes may differ")
     return request
 
 

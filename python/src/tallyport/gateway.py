@@ -144,8 +144,9 @@ class Gateway:
         if is_stored:
             method, url, headers, body = "GET", f"{self._jobs_url}/{quote(str(job.key), safe='')}?{wait}", {}, None
         else:
-            headers = {"Content-Type": "application/octet-stream", "Content-Length": str(len(job.input))}
-            method, url, body = "POST", f"{self._jobs_url}?{_encode_options(job)}&{wait}", _iterate_chunks(job.input, deadline)
+            job_input = job.join_input()
+            headers = {"Content-Type": "application/octet-stream", "Content-Length": str(len(job_input))}
+            method, url, body = "POST", f"{self._jobs_url}?{_encode_options(job)}&{wait}", _iterate_chunks(job_input, deadline)
         timeout_s = min(remaining_s + _RESPONSE_MARGIN_S, wait_s + _STALL_TIMEOUT_S)
         response = self._pool.request(
             method, url, body=body, headers=self._authorization | headers, timeout=timeout_s, redirect=False, preload_content=False, decode_content=False
@@ -166,6 +167,7 @@ def _encode_options(job: Job) -> str:
         "key": job.key,
         "kernel": job.kernel,
         "kernel_version": job.kernel_version,
+        "inputs": ",".join(f"{name}:{len(part)}" for name, part in job.get_named_inputs().items()) or None,
         "parameters": job.parameters,
         "reference": job.reference,
         "cost": None if job.cost_ms is None else f"{job.cost_ms}ms",

@@ -1,10 +1,11 @@
 """A job as its device states it, and its comparison with a request in the log."""
 
+from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import UTC, datetime, timedelta
 
 from .errors import VerificationError
-from .layout import compute_digest
+from .layout import NAME_PATTERN, compute_digest
 from .request import Request
 
 UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -15,7 +16,8 @@ MILLISECOND = timedelta(milliseconds=1)
 class Job:
     """What a certificate must be for. A value of None is neither sent to a gateway nor compared."""
 
-    input: bytes = field(repr=False)
+    input: bytes | Mapping[str, bytes] = field(repr=False)
+    """One input, or up to 16 by name, whose order counts, for a kernel that takes several."""
     kernel: str
     _: KW_ONLY
     parameters: str = ""
@@ -31,10 +33,24 @@ class Job:
     """The gateway's idempotency key. A certificate does not contain it."""
 
     def __post_init__(self) -> None:
-        if not isinstance(self.input, bytes):
-            raise TypeError(f"input is of type {type(self.input).__name__}, expected bytes, such as the content of a file")
+        if isinstance(self.input, Mapping):
+            object.__setattr__(self, "input", dict(self.input))  # Later changes to the caller's mapping must not affect the job.
+        for name, content in self.get_named_inputs().items() or [("", self.input)]:
+            if not isinstance(content, bytes):
+                raise TypeError(f"input{f' {name!r}' if name else ''} is of type {type(content).__name__}, expected bytes, such as the content of a file")
+        for name in self.get_named_inputs():
+            if not (isinstance(name, str) and NAME_PATTERN.fullmatch(name)):
+                raise ValueError(f"input has the name {name!r}, expected 1 to 64 letters, digits, dots, dashes and underscores")
         if not isinstance(self.parameters, str):
             raise TypeError(f"parameters is of type {type(self.parameters).__name__}, expected a string such as 'min_c=2&max_c=8'")
+
+    def get_named_inputs(self) -> Mapping[str, bytes]:
+        """Return input if it has names, and otherwise an empty mapping."""
+        return self.input if isinstance(self.input, Mapping) else {}
+
+    def join_input(self) -> bytes:
+        """Return input, or the concatenation of the named inputs."""
+        return self.input if isinstance(self.input, bytes) else b"".join(self.input.values())
 
     def get_capture_time_ms(self) -> int | None:
         """Return capture_time in Unix milliseconds, rounded down."""
@@ -46,10 +62,13 @@ def verify_job(job: Job, job_id: str, request: Request) -> None:
     owner, device, _ = job_id.split("/")
     if request.parameters is None:
         raise VerificationError(f"the certificate of {job_id} is sealed and has no job_key, so its parameters cannot be compared")
+    content = job.join_input()
+    named_inputs = [(name, compute_digest(part).hex()) for name, part in job.get_named_inputs().items()]
     comparisons = (
-        ("input_bytes", request.input_bytes, len(job.input)),
-        ("input_sha256", request.input_sha256.hex(), compute_digest(job.input).hex()),
-        ("number of named inputs", len(request.named_inputs), 0),
+        ("input_bytes", request.input_bytes, len(content)),
+        ("input_sha256", request.input_sha256.hex(), compute_digest(content).hex()),
+        ("number of named inputs", len(request.named_inputs), len(named_inputs)),
+        ("named_inputs", [(named.name, named.sha256.hex()) for named in request.named_inputs], named_inputs),
         ("kernel", request.kernel, job.kernel),
         ("parameters", request.parameters, job.parameters),
         ("reference", request.reference, job.reference),

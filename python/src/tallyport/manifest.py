@@ -32,12 +32,20 @@ class Owner:
 
 
 @dataclass(frozen=True)
+class Kernels:
+    """The names and versions of a manifest's kernels."""
+
+    built_in: frozenset[tuple[str, int]]
+    pinned: frozenset[tuple[str, int]]
+    """The users' kernels, which have a digest."""
+
+
+@dataclass(frozen=True)
 class ManifestBody:
     """What a verifier needs of the manifest of any epoch."""
 
     owners: tuple[Owner, ...]
-    user_kernels: frozenset[tuple[str, int]]
-    """The name and version of each kernel that has a digest."""
+    kernels: Kernels
 
 
 @dataclass(frozen=True)
@@ -145,7 +153,7 @@ def decode_manifest_body(body: bytes, label: str) -> ManifestBody:
     require(len({owner.name for owner in owners}) == OWNER_COUNT, f"{label} repeats an owner's name")
     require(len(keys) == 3 * OWNER_COUNT, f"{label} repeats a key")
     require(all(map(has_prime_order, keys)), f"{label} has a key that is not of prime order")
-    return ManifestBody(owners, _decode_user_kernels(reader))
+    return ManifestBody(owners, _decode_kernels(reader))
 
 
 def _decode_owner(reader: Reader) -> Owner:
@@ -156,7 +164,7 @@ def _decode_owner(reader: Reader) -> Owner:
     return owner
 
 
-def _decode_user_kernels(reader: Reader) -> frozenset[tuple[str, int]]:
+def _decode_kernels(reader: Reader) -> Kernels:
     kernels = []
     for _ in range(reader.read_length(_MAX_LIST_COUNT)):
         kernels.append((reader.read_name(), reader.read_integer(16)))
@@ -174,4 +182,4 @@ def _decode_user_kernels(reader: Reader) -> frozenset[tuple[str, int]]:
             if layout_version == 3:
                 reader.read_fixed(4 + 1)  # max_output_bytes and max_named_inputs
         reader.require_end()
-    return frozenset(user_kernels)
+    return Kernels(frozenset(kernels) - user_kernels, frozenset(user_kernels))

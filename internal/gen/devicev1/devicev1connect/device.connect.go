@@ -48,6 +48,9 @@ const (
 	DeviceServiceGetInputProcedure = "/tallyport.device.v1.DeviceService/GetInput"
 	// DeviceServiceGetStatusProcedure is the fully-qualified name of the DeviceService's GetStatus RPC.
 	DeviceServiceGetStatusProcedure = "/tallyport.device.v1.DeviceService/GetStatus"
+	// DeviceServiceListKernelsProcedure is the fully-qualified name of the DeviceService's ListKernels
+	// RPC.
+	DeviceServiceListKernelsProcedure = "/tallyport.device.v1.DeviceService/ListKernels"
 )
 
 // DeviceServiceClient is a client for the tallyport.device.v1.DeviceService service.
@@ -67,6 +70,8 @@ type DeviceServiceClient interface {
 	GetInput(context.Context, *devicev1.GetInputRequest) (*connect.ServerStreamForClient[devicev1.GetInputResponse], error)
 	// GetStatus returns this seat's view of the consortium. It needs no authorization.
 	GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error)
+	// ListKernels returns the versions of the users' kernels, and their defaults. It needs no authorization.
+	ListKernels(context.Context, *devicev1.ListKernelsRequest) (*devicev1.ListKernelsResponse, error)
 }
 
 // NewDeviceServiceClient constructs a client for the tallyport.device.v1.DeviceService service. By
@@ -122,6 +127,12 @@ func NewDeviceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(deviceServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		listKernels: connect.NewClient[devicev1.ListKernelsRequest, devicev1.ListKernelsResponse](
+			httpClient,
+			baseURL+DeviceServiceListKernelsProcedure,
+			connect.WithSchema(deviceServiceMethods.ByName("ListKernels")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -134,6 +145,7 @@ type deviceServiceClient struct {
 	findJobs      *connect.Client[devicev1.FindJobsRequest, devicev1.FindJobsResponse]
 	getInput      *connect.Client[devicev1.GetInputRequest, devicev1.GetInputResponse]
 	getStatus     *connect.Client[devicev1.GetStatusRequest, devicev1.GetStatusResponse]
+	listKernels   *connect.Client[devicev1.ListKernelsRequest, devicev1.ListKernelsResponse]
 }
 
 // Exchange calls tallyport.device.v1.DeviceService.Exchange.
@@ -191,6 +203,15 @@ func (c *deviceServiceClient) GetStatus(ctx context.Context, req *devicev1.GetSt
 	return nil, err
 }
 
+// ListKernels calls tallyport.device.v1.DeviceService.ListKernels.
+func (c *deviceServiceClient) ListKernels(ctx context.Context, req *devicev1.ListKernelsRequest) (*devicev1.ListKernelsResponse, error) {
+	response, err := c.listKernels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeviceServiceHandler is an implementation of the tallyport.device.v1.DeviceService service.
 type DeviceServiceHandler interface {
 	// Exchange submits and collects the jobs of many devices, in batches.
@@ -208,6 +229,8 @@ type DeviceServiceHandler interface {
 	GetInput(context.Context, *devicev1.GetInputRequest, *connect.ServerStream[devicev1.GetInputResponse]) error
 	// GetStatus returns this seat's view of the consortium. It needs no authorization.
 	GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error)
+	// ListKernels returns the versions of the users' kernels, and their defaults. It needs no authorization.
+	ListKernels(context.Context, *devicev1.ListKernelsRequest) (*devicev1.ListKernelsResponse, error)
 }
 
 // NewDeviceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -259,6 +282,12 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(deviceServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deviceServiceListKernelsHandler := connect.NewUnaryHandlerSimple(
+		DeviceServiceListKernelsProcedure,
+		svc.ListKernels,
+		connect.WithSchema(deviceServiceMethods.ByName("ListKernels")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tallyport.device.v1.DeviceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DeviceServiceExchangeProcedure:
@@ -275,6 +304,8 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 			deviceServiceGetInputHandler.ServeHTTP(w, r)
 		case DeviceServiceGetStatusProcedure:
 			deviceServiceGetStatusHandler.ServeHTTP(w, r)
+		case DeviceServiceListKernelsProcedure:
+			deviceServiceListKernelsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -310,4 +341,8 @@ func (UnimplementedDeviceServiceHandler) GetInput(context.Context, *devicev1.Get
 
 func (UnimplementedDeviceServiceHandler) GetStatus(context.Context, *devicev1.GetStatusRequest) (*devicev1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyport.device.v1.DeviceService.GetStatus is not implemented"))
+}
+
+func (UnimplementedDeviceServiceHandler) ListKernels(context.Context, *devicev1.ListKernelsRequest) (*devicev1.ListKernelsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tallyport.device.v1.DeviceService.ListKernels is not implemented"))
 }
