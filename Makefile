@@ -9,7 +9,7 @@ PYTHON_TOOLS := $(PYTHON_ENVIRONMENT)/bin
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
-.PHONY: test test-planted test-rules test-race fuzz lint generate release
+.PHONY: test test-planted test-model test-rules test-race fuzz lint generate release
 
 # Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
 test: js/node_modules $(PYTHON_ENVIRONMENT)
@@ -21,6 +21,10 @@ test: js/node_modules $(PYTHON_ENVIRONMENT)
 # Builds the simulator with each of several planted bugs, and requires its checkers to catch them.
 test-planted:
 	go test -timeout 30m ./internal/lab/simulator -run TestPlanted -planted
+
+# Model-checks the commit rule, and requires each bug that the model can plant to fail. Needs Spin and gcc.
+test-model:
+	scripts/test-model
 
 # Requires the golden transcripts to be unchanged since their first commit, and to fire every rule of the scheduler.
 test-rules:

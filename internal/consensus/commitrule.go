@@ -6,11 +6,23 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// This file decides each leader of round r from the blocks of rounds r+1 and r+2. testdata/commitrule.pml is its model.
+//
+// A block of round r+1 supports the leader block that it lists. One of round r+2 confirms a leader block that five of
+// its parents support, and rejects a leader that three of its parents do not support. The decisions agree because:
+//
+//   - Five confirmers put a confirmation into every anchor's history, and no twin can have one.
+//   - With seven supporters, at most the two faulty authors have another block of round r+1, so nothing confirms a twin
+//     or rejects the leader, and every anchor commits the block.
+//   - Five non-supporters rule out a confirmation, and five rejecters put three non-supporters into every anchor's history.
+
 const (
 	// firstLeaderRound is the first round whose blocks have parents, and so define a log clock.
 	firstLeaderRound = 2
+	// confirmationRounds separate a leader block from the blocks that confirm it.
+	confirmationRounds = 2
 	// waveRounds is the distance from a leader to its first possible anchor.
-	waveRounds = 3
+	waveRounds = confirmationRounds + 1
 )
 
 // decision is the result for one leader in one round. Once decided, only a demotion clears it.
@@ -18,6 +30,8 @@ type decision struct {
 	leader   record.Owner
 	decided  bool
 	indirect bool
+	// isUnanimous marks a direct commit that did not wait for confirmations.
+	isUnanimous bool
 	// committed is nil for a skipped leader.
 	committed *vertex
 }
@@ -51,8 +65,20 @@ func (r *commitRule) tallyVotes(voter *vertex) {
 		if confirmed := r.findConfirmed(parents, leader); confirmed != nil {
 			confirmed.confirmers.add(author)
 			voter.confirmedAuthors.add(leader)
+		} else if findOpponents(parents, leader, nil).hasHonestSeat() {
+			r.dag.getRound(round - 2).rejecters[leader].add(author)
 		}
 	}
+}
+
+// findOpponents returns the authors of the voters that support no block of leader, or, unless candidate is nil, another than that.
+func findOpponents(voters []*vertex, leader record.Owner, candidate *vertex) (opponents seatSet) {
+	for _, voter := range voters {
+		if supported := findPreviousRoundParent(&voter.Header, leader); supported == nil || candidate != nil && *supported != candidate.reference {
+			opponents.add(voter.reference.Author)
+		}
+	}
+	return opponents
 }
 
 // findConfirmed returns the block of leader that a quorum of a voter's previous-round parents support, or nil.
@@ -96,11 +122,11 @@ func (r *commitRule) decideLeaders() {
 
 func decideDirectly(state *dagRound, leader record.Owner) decision {
 	for _, candidate := range state.vertices[leader] {
-		if candidate.confirmers.isQuorum() {
-			return decision{decided: true, committed: candidate}
+		if isConfirmed := candidate.confirmers.isQuorum(); isConfirmed || candidate.supporters == allSeats {
+			return decision{decided: true, isUnanimous: !isConfirmed, committed: candidate}
 		}
 	}
-	return decision{decided: state.nonSupporters[leader].isQuorum()}
+	return decision{decided: state.nonSupporters[leader].isQuorum() && state.rejecters[leader].isQuorum()}
 }
 
 func (r *commitRule) decideIndirectly(round uint64, leader record.Owner) decision {
@@ -108,11 +134,21 @@ func (r *commitRule) decideIndirectly(round uint64, leader record.Owner) decisio
 	if anchor == nil {
 		return decision{}
 	}
-	confirmRound := round + waveRounds - 1
-	history := r.dag.listHistory([]*vertex{anchor}, func(parent *vertex) bool { return parent.reference.Round >= confirmRound })
+	return r.decideByAnchor(round, leader, anchor)
+}
+
+func (r *commitRule) decideByAnchor(round uint64, leader record.Owner, anchor *vertex) decision {
+	history := r.dag.listHistory([]*vertex{anchor}, func(parent *vertex) bool { return parent.reference.Round > round })
 	for _, voter := range history {
-		if voter.reference.Round == confirmRound && voter.confirmedAuthors.contains(leader) {
+		if voter.reference.Round == round+confirmationRounds && voter.confirmedAuthors.contains(leader) {
 			return decision{decided: true, indirect: true, committed: r.findConfirmed(r.dag.appendPreviousRoundParents(nil, voter), leader)}
+		}
+	}
+	// Some seat may have seen all seven support a block. At most one twin passes, since the history has five authors of round+1.
+	voters := slices.DeleteFunc(history, func(voter *vertex) bool { return voter.reference.Round != round+1 })
+	for _, candidate := range r.dag.getRound(round).vertices[leader] {
+		if !findOpponents(voters, leader, candidate).hasHonestSeat() {
+			return decision{decided: true, indirect: true, committed: candidate}
 		}
 	}
 	return decision{decided: true, indirect: true}

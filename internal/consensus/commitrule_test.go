@@ -55,6 +55,19 @@ func TestDrawnDAGs(t *testing.T) {
 			2: abcdefg<abcdefg
 			3: abcde<abcde
 			4: abcde<abcde`, []string{firstCommit}},
+		{"seven supporters commit a round sooner", 1, `
+			2: abcdefg<abcdefg
+			3: abcdefg<abcde`, []string{firstCommit}},
+		{"six supporters do not", 1, `
+			2: abcdefg<abcdefg
+			3: abcdef<abcde  f<abcdf`, nil},
+		{"five non-supporters skip no leader that the next round does not reject", 1, `
+			2: abcdefg<abcdefg
+			3: abfg<abcde  cdefg<abefg
+			4: abcdefg<abdfg
+			5: abcdef<abcdef
+			6: abcdef<abcdef
+			7: abcdef<abcdef`, []string{firstCommit, "d3: e2 f2 g2 a2 b2 d3", "e4: d2 f3 g3 a3 b3 e4", "f5: f4 a4 b4 c4 d4 f5"}},
 		{"four confirmers do not", 1, `
 			2: abcdefg<abcdefg
 			3: abcde<abcde  fg<abdfg
@@ -72,9 +85,9 @@ func TestDrawnDAGs(t *testing.T) {
 		{"an undecided leader holds back later ones", 1, `
 			2: abcdefg<abcdefg
 			3: abcd<abcde  efg<abefg
-			4: abcdefg<abcdefg
-			5: abcdefg<abcdefg
-			6: abcdefg<abcdefg`, nil},
+			4: abcdef<abcdef  g<abcdg
+			5: abcdef<abcdef
+			6: abcdef<abcdef`, nil},
 		{"one confirmer in the anchor's history commits", 1, `
 			2: abcdefg<abcdefg
 			3: abcde<abcde  fg<abefg
@@ -82,13 +95,20 @@ func TestDrawnDAGs(t *testing.T) {
 			5: abcdef<abcdf
 			6: abcdef<abcdef
 			7: abcdef<abcdef`, []string{firstCommit, "f5: d2 e2 f2 g2 a2 b2 d3 e3 f3 g3 a3 b3 c3 f4 a4 b4 c4 d4 f5"}},
-		{"a confirmer outside the anchor's history does not", 1, `
+		{"an anchor commits a block that only two authors oppose", 1, `
 			2: abcdefg<abcdefg
 			3: abcde<abcde  fg<abefg
-			4: a<abcde  bcdefg<bcefg
+			4: bcdefg<bcefg
 			5: bcdefg<bcdfg
 			6: bcdef<bcdef
-			7: bcdef<bcdef`, []string{"f5: b1 c1 d1 e1 f1 g1 a1 c2 d2 e2 f2 g2 a2 b2 e3 f3 g3 b3 c3 f4 g4 b4 c4 d4 f5"}},
+			7: bcdef<bcdef`, []string{firstCommit, "f5: d2 e2 f2 g2 a2 b2 e3 f3 g3 b3 c3 f4 g4 b4 c4 d4 f5"}},
+		{"a confirmer outside the anchor's history does not commit one that three oppose", 1, `
+			2: abcdefg<abcdefg
+			3: abcde<abcde  efg<abefg
+			4: a<abcde  bcdefg<bcfg+e3'
+			5: bcdefg<bcdfg
+			6: bcdef<bcdef
+			7: bcdef<bcdef`, []string{"f5: b1 c1 d1 e1 f1 g1 a1 c2 d2 e2 f2 g2 a2 b2 e3' f3 g3 b3 c3 f4 g4 b4 c4 d4 f5"}},
 		{"the anchor is the first leader that is not skipped", 1, `
 			2: abcdefg<abcdefg
 			3: abcde<abcde  fg<abefg
@@ -182,6 +202,9 @@ func TestCommitsMatchTheNaiveRuleOnRandomDAGs(t *testing.T) {
 			d.advance(0)
 		}
 		require.Equal(t, expected, formatCommits(b, d.commits), "seed %d", seed)
+		for round := range roundCount {
+			require.NoError(t, d.CheckDecisions(round+1), "seed %d", seed)
+		}
 
 		for index, commit := range d.commits {
 			if commit.Position == nil {
@@ -202,7 +225,7 @@ func TestCommitsMatchTheNaiveRuleOnRandomDAGs(t *testing.T) {
 	for _, shape := range []string{
 		"direct commit", "direct skip", "indirect commit", "indirect skip", "skipped anchor", "indirect anchor", "undecided anchor",
 		"committed leader with a twin", "twin in one commit", "twin of a delivered block", "late block", "collected block", "position",
-		"late leader", "repeated demotion",
+		"late leader", "repeated demotion", "unanimous commit", "unopposed commit",
 	} {
 		require.GreaterOrEqual(t, shapeCounts[shape], 10, shape)
 	}

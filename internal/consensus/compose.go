@@ -1,12 +1,13 @@
 package consensus
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file lets tests and the lab compose and inspect messages without a core.
+// This file lets tests and the lab compose and inspect messages without a core, and check a core's decisions.
 
 // EncodeProposal returns the body of a KindProposal message that carries only block.
 func EncodeProposal(block *Block) []byte {
@@ -44,3 +45,21 @@ func (m *Message) GetReferences() []record.BlockReference { return m.references 
 
 // GetFirstRound returns the round that a range request asks for, or that its response answers.
 func (m *Message) GetFirstRound() uint64 { return m.firstRound }
+
+// CheckDecisions returns an error if a block of round, as an anchor, would contradict a direct decision. Few such blocks
+// ever become an anchor, so this finds an unsafe rule long before two seats disagree.
+func (c *Core) CheckDecisions(round uint64) (err error) {
+	if round < c.dag.baseRound+firstLeaderRound+waveRounds {
+		return nil
+	}
+	leaderRound := round - waveRounds
+	c.dag.visitRounds(round, round, func(anchor *vertex) {
+		for leader := range c.rule.getCandidates(leaderRound).all() {
+			direct := decideDirectly(c.dag.getRound(leaderRound), leader)
+			if direct.decided && direct.committed != c.rule.decideByAnchor(leaderRound, leader, anchor).committed {
+				err = fmt.Errorf("the block of seat %d in round %d contradicts the direct decision of leader %d in round %d", anchor.reference.Author, round, leader, leaderRound)
+			}
+		}
+	})
+	return err
+}

@@ -35,7 +35,7 @@ type Config struct {
 	// the seat keeps running, and exactly once unless InstallPosition skips its delivery.
 	TakePayload func(maxBytes int, backlogged bool) []byte
 	// MinRoundDuration is the least time between own blocks. Each round has a fixed CPU cost, and a
-	// commit takes about five rounds.
+	// commit takes two to five rounds.
 	MinRoundDuration time.Duration
 	// BurstRounds is how many rounds may be shorter than MinRoundDuration, by time that earlier rounds took
 	// beyond it. A sparse load then commits as fast as the hardware allows, at the same bound on CPU.

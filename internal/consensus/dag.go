@@ -43,7 +43,9 @@ type dagRound struct {
 	linkableAuthors seatSet
 	// nonSupporters have a block in the next round that supports no block of that leader.
 	nonSupporters [record.OwnerCount]seatSet
-	decisions     [record.OwnerCount]decision
+	// rejecters have a block, two rounds later, with three parents that are such blocks.
+	rejecters [record.OwnerCount]seatSet
+	decisions [record.OwnerCount]decision
 }
 
 // dag holds the blocks above baseRound. Each one's parents above baseRound are present too.

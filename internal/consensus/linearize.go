@@ -52,6 +52,9 @@ func (c *Core) countDecision(result decision) {
 		c.stats.IndirectSkips++
 	case result.committed != nil:
 		c.stats.DirectCommits++
+		if result.isUnanimous {
+			c.stats.UnanimousCommits++
+		}
 	default:
 		c.stats.DirectSkips++
 	}
@@ -67,6 +70,10 @@ func (c *Core) deliverCommit(leaders []*vertex) {
 	sortForDelivery(history)
 	commit := &Commit{Index: position.Index, Leader: position.Leader, Blocks: c.deliverBlocks(history)}
 	c.markShared(leaders...)
+	if slices.ContainsFunc(history, func(delivered *vertex) bool { return delivered.payloadBytes > 0 }) {
+		// A peer that lacks one of seven supporters needs this seat's confirmation.
+		c.unpacedUntilRound = max(c.unpacedUntilRound, position.Leader.Round+confirmationRounds)
+	}
 
 	parents := c.dag.appendPreviousRoundParents(make([]*vertex, 0, record.OwnerCount), leaders[0])
 	previousClockMs := position.ClockMs

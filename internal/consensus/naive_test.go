@@ -33,13 +33,21 @@ func newNaiveLog(b *dagBuilder, shapeCounts map[string]int) *naiveLog {
 }
 
 func hasFiveAuthors(blocks []*Block, isCounted func(*Block) bool) bool {
+	return countAuthors(blocks, isCounted) >= 5
+}
+
+func countAuthors(blocks []*Block, isCounted func(*Block) bool) int {
 	authors := map[record.Owner]bool{}
 	for _, block := range blocks {
 		if isCounted(block) {
 			authors[block.Reference.Author] = true
 		}
 	}
-	return len(authors) >= 5
+	return len(authors)
+}
+
+func isParent(parent, child *Block) bool {
+	return slices.Contains(child.Header.Parents, parent.Reference)
 }
 
 func (n *naiveLog) isConfirmation(voter, leader *Block) bool {
@@ -69,9 +77,15 @@ func (n *naiveLog) decideLeader(round uint64, author record.Owner, later []naive
 		if hasFiveAuthors(n.rounds[round+2], func(voter *Block) bool { return n.isConfirmation(voter, leader) }) {
 			return naiveDecision{"direct commit", leader}
 		}
+		if countAuthors(n.rounds[round+1], func(voter *Block) bool { return isParent(leader, voter) }) == 7 {
+			return naiveDecision{"unanimous commit", leader}
+		}
 	}
-	if hasFiveAuthors(n.rounds[round+1], func(voter *Block) bool {
-		return !slices.ContainsFunc(candidates, func(leader *Block) bool { return slices.Contains(voter.Header.Parents, leader.Reference) })
+	supportsNone := func(voter *Block) bool {
+		return !slices.ContainsFunc(candidates, func(leader *Block) bool { return isParent(leader, voter) })
+	}
+	if hasFiveAuthors(n.rounds[round+1], supportsNone) && hasFiveAuthors(n.rounds[round+2], func(rejecter *Block) bool {
+		return countAuthors(n.rounds[round+1], func(voter *Block) bool { return isParent(voter, rejecter) && supportsNone(voter) }) >= 3
 	}) {
 		return naiveDecision{kind: "direct skip"}
 	}
@@ -91,6 +105,11 @@ func (n *naiveLog) decideLeader(round uint64, author record.Owner, later []naive
 	for _, leader := range candidates {
 		if slices.ContainsFunc(n.rounds[round+2], func(voter *Block) bool { return history[voter] && n.isConfirmation(voter, leader) }) {
 			return naiveDecision{"indirect commit", leader}
+		}
+	}
+	for _, leader := range candidates {
+		if countAuthors(n.rounds[round+1], func(voter *Block) bool { return history[voter] && !isParent(leader, voter) }) < 3 {
+			return naiveDecision{"unopposed commit", leader}
 		}
 	}
 	return naiveDecision{kind: "indirect skip"}

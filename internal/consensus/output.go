@@ -120,6 +120,7 @@ type Stats struct {
 	ReproposedPayloads uint64
 	Twins              uint64
 	DirectCommits      uint64
+	UnanimousCommits   uint64 // direct commits by seven supporters, before five confirmers
 	DirectSkips        uint64
 	IndirectCommits    uint64
 	IndirectSkips      uint64

@@ -15,7 +15,7 @@ func TestEveryTimelyBlockCommitsWithItsOwnRound(t *testing.T) {
 		d.Replay(block)
 	}
 	d.advance(0)
-	require.Equal(t, []string{"b8: b8 c8 d8 e8 f8 g8 a8"}, formatCommits(b, d.commits[len(d.commits)-1:]))
+	require.Equal(t, []string{"c9: c9 d9 e9 f9 g9 a9 b9"}, formatCommits(b, d.commits[len(d.commits)-1:]))
 	require.Zero(t, d.GetStats().Demotions)
 }
 
@@ -61,14 +61,14 @@ func TestInstalledPositionDiscardsDecisionsOfTheEarlierSchedule(t *testing.T) {
 		}
 		target.advance(0)
 	}
-	b.addRounds(1, 10, "abcdefg")
+	b.addRounds(1, 10, "abcdef")
 	replayBlocks(d)
 	d.dag.getRound(10).decisions[GetFirstLeader(10)] = decision{decided: true, indirect: true}
-	b.addRounds(11, 11, "abcdefg")
+	b.addRounds(11, 11, "abcdef")
 	replayBlocks(donor)
 	require.NoError(t, d.InstallPosition(donor.position.encode()))
 
-	b.addRounds(12, 12, "abcdefg")
+	b.addRounds(12, 12, "abcdef")
 	replayBlocks(donor)
 	replayBlocks(d)
 	require.EqualValues(t, 10, d.position.Leader.Round)

@@ -7,12 +7,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// confirmationRounds separate a leader block from the blocks that confirm it.
-const confirmationRounds = 2
-
-// Tail summarizes the blocks that one seat holds beyond a position.
+// Tail summarizes the blocks that one seat of the first release holds beyond a position.
 //
-// Every commit lies in the history of a leader that record.Quorum authors confirmed, two rounds later. Any
+// Under that release's rule, every commit lies in the history of a leader that record.Quorum authors confirmed, two rounds later. Any
 // quorum of seats includes an honest one of those authors, which holds that history. So if the tails of a
 // quorum are idle, no seat at all has decided a later commit that has content or is a snapshot point.
 type Tail struct {

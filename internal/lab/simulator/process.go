@@ -251,6 +251,7 @@ func (p *process) releaseOutput(output *consensus.Output) {
 	for _, commit := range output.Commits {
 		if p.isHonest() {
 			p.simulation.checker.observeCommit(p.owner, p.consortium.Manifest.Epoch, commit)
+			p.checkDecisions(commit)
 		}
 		p.gcRound = commit.Leader.Round - min(commit.Leader.Round, uint64(p.simulation.consortium.Manifest.GCDepthRounds))
 		p.application.applyCommit(commit)
@@ -271,5 +272,14 @@ func (p *process) sendEnvelope(envelope consensus.Envelope) {
 		p.simulation.network.sendEnvelope(p.node, envelope, 0)
 	} else {
 		p.adversary.sendEnvelope(p, envelope)
+	}
+}
+
+// checkDecisions lets the seats take turns, since their DAGs hardly differ.
+func (p *process) checkDecisions(commit *consensus.Commit) {
+	if commit.Index%record.OwnerCount == uint64(p.owner) {
+		if err := p.core.CheckDecisions(commit.Leader.Round); err != nil {
+			p.simulation.checker.addViolation(ConcernAgreement, "seat %d: %v", p.owner, err)
+		}
 	}
 }

@@ -20,7 +20,7 @@ var (
 
 // requiredCounters must be positive over the quick subset already, so that it reaches the rare paths.
 var requiredCounters = []string{
-	"CertifiedJobs", "DirectCommits", "DirectSkips", "IndirectCommits", "IndirectSkips", "Twins", "CollectedBlocks",
+	"CertifiedJobs", "DirectCommits", "UnanimousCommits", "DirectSkips", "IndirectCommits", "IndirectSkips", "Twins", "CollectedBlocks",
 	"FenceResumes", "DiskResumes", "InstalledPositions", "StalledRounds", "FetchRequests", "RangeRequests", "RelayedBlocks", "SharedBlocks",
 	"LostWrites", "CrashesBeforeSync", "EmptyDisks", "StaleDisks", "PowerLosses", "WallClockSteps", "EvidenceRecords", "Restrictions",
 	// Each limit and each exception to one.
