@@ -108,9 +108,6 @@ func (n *network) notifyConnection(receiver, peer *node, connected bool) {
 		target.schedule(n.latencies[peer.index][receiver.index], func() {
 			if lastOrder := &target.connectionOrders[peer.index]; order >= *lastOrder {
 				*lastOrder = order
-				// The backlog of a paused stream ends with its connection. The first message has a read scheduled.
-				unread := &target.unreadMessages[peer.owner]
-				*unread = (*unread)[:min(len(*unread), 1)]
 				target.core.SetConnected(peer.owner, connected)
 			}
 		})
