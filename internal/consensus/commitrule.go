@@ -25,7 +25,7 @@ const (
 	waveRounds = confirmationRounds + 1
 )
 
-// decision is the result for one leader in one round. Once decided, only a demotion clears it.
+// decision is the result for one leader in one round. Once decided, only a change of the schedule clears it.
 type decision struct {
 	leader   record.Owner
 	decided  bool
@@ -169,9 +169,9 @@ func (r *commitRule) findAnchor(round uint64) *vertex {
 	return nil
 }
 
-// clearDecisions forgets the decisions that are not emitted, since their anchors may no longer be leaders.
-func (r *commitRule) clearDecisions() {
-	for round := r.decidedRound + 1; round <= r.dag.getHighestRound(); round++ {
+// clearDecisions forgets the decisions up to lastRound that are not emitted, since their anchors may no longer be leaders.
+func (r *commitRule) clearDecisions(lastRound uint64) {
+	for round := r.decidedRound + 1; round <= lastRound; round++ {
 		clear(r.dag.getRound(round).decisions[:])
 	}
 }

@@ -225,7 +225,7 @@ func TestCommitsMatchTheNaiveRuleOnRandomDAGs(t *testing.T) {
 	for _, shape := range []string{
 		"direct commit", "direct skip", "indirect commit", "indirect skip", "skipped anchor", "indirect anchor", "undecided anchor",
 		"committed leader with a twin", "twin in one commit", "twin of a delivered block", "late block", "collected block", "position",
-		"late leader", "repeated demotion", "unanimous commit", "unopposed commit",
+		"late leader", "repeated demotion", "unanimous commit", "unopposed commit", "lost anchor",
 	} {
 		require.GreaterOrEqual(t, shapeCounts[shape], 10, shape)
 	}

@@ -251,7 +251,7 @@ func (c *Core) InstallPosition(encoding []byte) error {
 func (c *Core) setPosition(position Position) {
 	c.position = position
 	c.rule.decidedRound = max(position.Leader.Round, firstLeaderRound-1)
-	c.rule.clearDecisions()
+	c.rule.clearDecisions(c.dag.getHighestRound())
 	c.dag.visitRounds(0, c.dag.getHighestRound(), func(held *vertex) {
 		if held.reference.Round <= position.GCRound {
 			c.collectVertex(held)

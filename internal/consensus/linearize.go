@@ -35,8 +35,9 @@ func (c *Core) applyDecisions(decisions []decision) {
 			leaders, firstCommitted = append(leaders, result.committed), cmp.Or(firstCommitted, result.committed)
 		}
 	}
-	if demoted := c.rule.demoteLeaders(skipped, firstCommitted); demoted != 0 {
-		c.stats.Demotions += uint64(demoted.count())
+	demoted := c.rule.demoteLeaders(skipped, firstCommitted)
+	c.stats.Demotions += uint64(demoted.count())
+	if demoted != 0 || c.rule.advanceRotation() {
 		c.isDAGChanged = true // The later rounds must be decided again.
 	}
 	if len(leaders) > 0 {

@@ -15,6 +15,8 @@ type naiveLog struct {
 	rounds      map[uint64][]*Block
 	shapeCounts map[string]int
 	demotions   [7]naiveDemotion
+	// emittedRound is the last round whose decisions are final.
+	emittedRound int
 }
 
 type naiveDecision struct {
@@ -24,7 +26,7 @@ type naiveDecision struct {
 }
 
 func newNaiveLog(b *dagBuilder, shapeCounts map[string]int) *naiveLog {
-	n := &naiveLog{builder: b, blocks: map[record.BlockReference]*Block{}, rounds: map[uint64][]*Block{}, shapeCounts: shapeCounts}
+	n := &naiveLog{builder: b, blocks: map[record.BlockReference]*Block{}, rounds: map[uint64][]*Block{}, shapeCounts: shapeCounts, emittedRound: 1}
 	for _, block := range b.blocks {
 		n.blocks[block.Reference] = block
 		n.rounds[block.Reference.Round] = append(n.rounds[block.Reference.Round], block)
@@ -127,9 +129,12 @@ type naiveDemotion struct{ lastRound, roundCount int }
 // listLeaders returns the leaders of round in the order of rank.
 func (n *naiveLog) listLeaders(round int) (leaders []record.Owner) {
 	for rank := range int(n.builder.consortium.Manifest.LeadersPerRound) {
-		if seat := (round + 3*rank) % 7; rank == 0 || round > n.demotions[seat].lastRound {
+		if seat := (round + 3*rank) % 7; round > n.demotions[seat].lastRound {
 			leaders = append(leaders, record.Owner(seat))
 		}
+	}
+	if first := record.Owner(round % 7); !slices.Contains(leaders, first) && (len(leaders) < 3 || round > n.emittedRound+12) {
+		leaders = slices.Insert(leaders, 0, first)
 	}
 	return leaders
 }
@@ -193,7 +198,11 @@ func (n *naiveLog) listCommits() []string {
 				n.countShape("committed leader with a twin", len(n.listTwins(round, result.committed.Reference.Author)) > 1)
 			}
 		}
-		if n.builder.consortium.Manifest.LeadersPerRound > 1 && n.demoteSeats(int(round), results, leaders) {
+		isDemoting := n.builder.consortium.Manifest.LeadersPerRound > 1 && n.demoteSeats(int(round), results, leaders)
+		anchors := n.listLeaders(int(round) + 12)
+		n.emittedRound++
+		hasLostAnchor := !slices.Equal(anchors, n.listLeaders(int(round)+12))
+		if n.countShape("lost anchor", hasLostAnchor); isDemoting || hasLostAnchor {
 			decisions = n.decideRounds(int(round) + 1)
 		}
 		if len(leaders) > 0 {

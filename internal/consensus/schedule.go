@@ -7,9 +7,10 @@ import (
 
 // This file chooses the leaders. A leader's block commits a round sooner than any other, but one that
 // is late leaves its round undecided for three more. So a late seat is demoted: for a while it leads
-// only the rounds in which it has rank 0 (journal/leaders-per-round.md).
+// no round (journal/leaders-per-round.md). Progress needs three consecutive rounds whose first leaders are honest, so
+// the seat of rank 0 still leads where the log is not advancing, or where all other leaders may be faulty.
 //
-// Demotions follow from the emitted rounds alone, and each one voids the decisions of later rounds. So all
+// The schedule follows from the emitted rounds alone, and each change voids the decisions that rest on it. So all
 // seats decide the next round to emit under one schedule, for which the commit rule is safe as for a fixed one.
 
 const (
@@ -20,6 +21,9 @@ const (
 	minDemotionRounds = 64
 	maxDemotionRounds = 2048
 	halvingRounds     = 64
+
+	// More than rotationRounds above the last emitted round, no demotion affects rank 0.
+	rotationRounds = 12
 )
 
 // getLeader returns the seat that has rank in round.
@@ -27,7 +31,7 @@ func getLeader(round uint64, rank int) record.Owner {
 	return record.Owner((round + uint64(rank)*leaderStride) % record.OwnerCount)
 }
 
-// GetFirstLeader returns the seat that leads round even if it is demoted.
+// GetFirstLeader returns the seat of rank 0 in round.
 func GetFirstLeader(round uint64) record.Owner { return getLeader(round, 0) }
 
 // demotion is a seat's latest demotion. The zero value is none.
@@ -68,7 +72,21 @@ func (r *commitRule) getLeaders(round uint64) seatSet {
 	if round <= r.decidedRound {
 		return 0
 	}
-	return r.getCandidates(round)&^r.demotions.getDemoted(round) | newSeatSet(GetFirstLeader(round))
+	leaders := r.getCandidates(round) &^ r.demotions.getDemoted(round)
+	if round > r.decidedRound+rotationRounds || !leaders.hasHonestSeat() {
+		leaders.add(GetFirstLeader(round))
+	}
+	return leaders
+}
+
+// advanceRotation follows the emission of a round, and reports whether a round has lost its leader of rank 0 as an anchor.
+func (r *commitRule) advanceRotation() bool {
+	round := r.decidedRound + rotationRounds
+	if round > r.dag.getHighestRound() || r.getLeaders(round).contains(GetFirstLeader(round)) {
+		return false
+	}
+	r.clearDecisions(round)
+	return true
 }
 
 // demoteLeaders follows the emission of a round. It demotes the skipped leaders of that round, and those of
@@ -88,7 +106,7 @@ func (r *commitRule) demoteLeaders(skipped seatSet, firstCommitted *vertex) (dem
 		r.demotions[seat] = demotion{round + durationRounds, durationRounds}
 	}
 	if demoted != 0 {
-		r.clearDecisions()
+		r.clearDecisions(r.dag.getHighestRound())
 	}
 	return demoted
 }

@@ -52,6 +52,33 @@ func TestLeaderThatLeavesRoundsUndecidedIsDemotedForEverLonger(t *testing.T) {
 	require.EqualValues(t, minDemotionRounds, d.position.demotions[6].durationRounds)
 }
 
+func TestDemotedSeatLeadsOnlyWhileTheLogDoesNotAdvance(t *testing.T) {
+	rule := commitRule{leaderCount: record.OwnerCount, decidedRound: 7, demotions: &demotions{5: {64, 64}, 6: {64, 64}}}
+	timely := allSeats &^ (newSeatSet(5) | newSeatSet(6))
+	require.Equal(t, timely, rule.getLeaders(12))
+	require.Equal(t, timely, rule.getLeaders(19))
+	require.Equal(t, timely|newSeatSet(6), rule.getLeaders(20))
+
+	rule.demotions[2], rule.demotions[3] = demotion{64, 64}, demotion{64, 64}
+	require.Equal(t, newSeatSet(0)|newSeatSet(1)|newSeatSet(4), rule.getLeaders(12))
+	rule.demotions[4] = demotion{64, 64}
+	require.Equal(t, newSeatSet(0)|newSeatSet(1)|newSeatSet(5), rule.getLeaders(12), "the other two may be faulty")
+}
+
+// Seat a has rank 0 in round 14. It may anchor round 11 until round 2 is emitted.
+func TestLostAnchorDiscardsTheDecisionsBelowIt(t *testing.T) {
+	b := newBuilder(newConsortium(record.OwnerCount))
+	d := newDriver(t, b.consortium, 1)
+	d.position.demotions[0] = demotion{64, 64}
+	for _, block := range b.addRounds(1, 16, "abcdefg") {
+		d.Replay(block)
+	}
+	d.dag.getRound(11).decisions[GetFirstLeader(11)] = decision{decided: true, indirect: true}
+	d.advance(0)
+	require.EqualValues(t, 15, d.position.Leader.Round)
+	require.Zero(t, d.GetStats().IndirectSkips)
+}
+
 func TestInstalledPositionDiscardsDecisionsOfTheEarlierSchedule(t *testing.T) {
 	b := newBuilder(newConsortium(record.OwnerCount))
 	donor, d := newDriver(t, b.consortium, 1), newDriver(t, b.consortium, 0)
