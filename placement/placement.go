@@ -113,8 +113,9 @@ type WorkerView struct {
 	RunCount uint32 `json:"run_count"`
 	// AvoidedBy marks the device owners whose recent runs on this worker were late.
 	AvoidedBy [record.OwnerCount]bool `json:"avoided_by"`
-	// BytesInFlight counts the inputs of the asking seat's owner that are on their way to the worker. They
-	// move at LinkBytesPerSecond, which is 0 if unknown. Both are that seat's own measurements.
+	// DelayMicroseconds is what the worker has lately added to a job with a small input. BytesInFlight counts the asking relay's inputs on their
+	// way to it, which move at LinkBytesPerSecond. These are measurements of the relays of Seat's owner, and 0 if unknown.
+	DelayMicroseconds  uint32 `json:"delay_us"`
 	BytesInFlight      uint64 `json:"bytes_in_flight"`
 	LinkBytesPerSecond uint64 `json:"link_bytes_per_s"`
 	// Unreachable marks a worker of the asking seat that devices cannot reach. It can still be a replica.
@@ -126,7 +127,7 @@ func (w *WorkerView) estimateDelayMs(job *Job) float64 {
 	if w.LinkBytesPerSecond == 0 {
 		return 0
 	}
-	return 1000 * float64(w.BytesInFlight+uint64(job.InputBytes)) / float64(w.LinkBytesPerSecond)
+	return float64(w.DelayMicroseconds)/1000 + 1000*float64(w.BytesInFlight+uint64(job.InputBytes))/float64(w.LinkBytesPerSecond)
 }
 
 func (w *WorkerView) isUsable(deviceOwner record.Owner) bool {

@@ -78,20 +78,22 @@ func TestJobsRunThroughARelay(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrUnauthorized)
 }
 
+// Five runs of 400 ms exceed the credit of one slot, so the proofs from the relay must refill it.
 func TestRelayAndReplicaWorkWithoutTheirSeats(t *testing.T) {
 	for name, stopSeats := range map[string]func(*localcluster.Cluster, ...string) error{"killed": (*localcluster.Cluster).Kill, "paused": (*localcluster.Cluster).Pause} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, localcluster.Spec{WorkerCount: 5, Slots: 4})
+			c := startCluster(t, localcluster.Spec{WorkerCount: 5, Slots: 1})
 			_, identity := c.enrollDevice(0, "camera")
 			device := c.openRelayedDevice(identity)
 			device.runThroughRelay(newJob(1))
-			// The relay's own seat stops last, since its view of the other owners then no longer changes.
-			for _, owner := range []record.Owner{1, 0} {
-				require.NoError(t, stopSeats(c.Cluster, c.ListNames(localcluster.RoleSeat, owner)...))
-				for hasVoted := false; !hasVoted; {
-					ack, result := device.runThroughRelay(newLargeJob(2))
-					require.NotEqual(t, owner, ack.Record.EntrySeat)
-					hasVoted = slices.ContainsFunc(result.Certificate.Votes, func(signed record.SignedVote) bool { return signed.Vote.Worker.Owner == owner })
+			require.NoError(t, stopSeats(c.Cluster, c.ListNames(localcluster.RoleSeat, 0, 1)...))
+			job := newLargeJob(2)
+			job.Cost = 400 * time.Millisecond
+			for voteCounts := [record.OwnerCount]int{}; min(voteCounts[0], voteCounts[1]) < 5; {
+				ack, result := device.runThroughRelay(job)
+				require.Greater(t, ack.Record.EntrySeat, record.Owner(1))
+				for _, signed := range result.Certificate.Votes {
+					voteCounts[signed.Vote.Worker.Owner]++
 				}
 			}
 		})

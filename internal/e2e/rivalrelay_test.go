@@ -86,7 +86,7 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 		"forged request":      r.newDelivery(0, 1, 1, otherKey),
 		"another carrier":     r.newDelivery(2, 1, 1, r.device.Key),
 		"altered vote":        {Votes: []payload.Vote{alteredVote}},
-		"another owner's job": {Watches: []relayprotocol.Watch{{Tag: 1, JobID: record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1}}}},
+		"another owner's job": {Watches: []relayprotocol.Watch{{Tag: 1, Request: &record.Request{JobID: record.JobID{Device: record.DeviceID{Name: "camera"}, Sequence: 1}, Kernel: "k"}}}},
 	} {
 		conn, _, err := r.dialCarrier(r.key)
 		require.NoError(t, err)

@@ -11,7 +11,23 @@ import (
 const (
 	MaxRelayBatches     = 2048
 	MaxBatchSubmissions = 64
+	MaxBatchHedges      = 64
 )
+
+// MaxHedgesPerJob is the most runs that relays can add to a job.
+const MaxHedgesPerJob = record.MaxFaultyOwners
+
+// Hedge is a further run of a job of the relay's owner, which Worker has accepted.
+type Hedge struct {
+	RequestDigest record.Digest
+	Worker        record.WorkerID
+}
+
+// Code lists the fields.
+func (h *Hedge) Code(c *codec.Codec) {
+	h.RequestDigest.Code(c)
+	h.Worker.Code(c)
+}
 
 // RelayBatch holds requests whose inputs a relay has, each with the replicas that have accepted it. The seat that
 // proposes it is its carrier. The devices have signed for the seat of their own owner.
@@ -22,6 +38,7 @@ type RelayBatch struct {
 	// ExpiryMs is the last log time at which the batch counts.
 	ExpiryMs    uint64
 	Submissions []Submission
+	Hedges      []Hedge
 	// Signature is not checked if the carrier is the seat of the relay's owner, which controls Key anyway.
 	Signature record.Signature
 }
@@ -37,8 +54,8 @@ func (b *RelayBatch) codeSignedFields(c *codec.Codec) {
 	b.Key.Code(c)
 	c.Uint64(&b.ExpiryMs)
 	codec.List(c, "submissions", &b.Submissions, MaxBatchSubmissions, (*Submission).Code)
-	if len(b.Submissions) == 0 {
-		c.Failf("a relay batch has no submission")
+	if codec.List(c, "hedges", &b.Hedges, MaxBatchHedges, (*Hedge).Code); len(b.Submissions)+len(b.Hedges) == 0 {
+		c.Failf("a relay batch has neither a submission nor a hedge")
 	}
 	for index := range b.Submissions {
 		if owner := b.Submissions[index].Request.JobID.Device.Owner; owner != b.Relay.Owner {

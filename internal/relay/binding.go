@@ -1,285 +1,230 @@
 package relay
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
-	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file finds workers of three owners that accept a job.
+// This file finds workers that accept a job.
 
 const (
 	// minReplyTimeout covers a handshake, and a worker whose cores are busy.
 	minReplyTimeout = 20 * time.Millisecond
 	// After maxBusyReplies, the fleet probably has no free slot, and a job's further offers may queue.
 	maxBusyReplies = 3
-	// maxFailedOffers lets a job pass two owners that decline or stay silent, with several workers each.
-	maxFailedOffers = 8
+	// A job passes over an owner after maxFailuresPerOwner, so two cannot get it refused.
+	maxFailuresPerOwner = 2
 	// maxBindingAge is how long replicas stay bound for a job that no seat has. Their answers are then stale, so
 	// a job with a slow upload is bound again once it can be sent.
 	maxBindingAge = 500 * time.Millisecond
-	// reportedLoadTimeout is about the time in which a worker's runs turn over.
-	reportedLoadTimeout = 100 * time.Millisecond
-	// After viewTimeout, the seat is down or the fleet is idle. Of its view, only the slots and the suspects still count.
-	viewTimeout = time.Second
+	// replyValidity is about the time in which a worker's runs turn over.
+	replyValidity = 100 * time.Millisecond
 	// avoidanceTimeout is how long other jobs avoid a worker that did not reply.
 	avoidanceTimeout = 2 * time.Second
 )
 
 // binding is a job's search for replicas.
 type binding struct {
-	// replicas have been offered the job, and have neither refused nor timed out.
-	replicas []replica
-	// busyWorkers and failedWorkers have replied Busy, and have declined or timed out.
+	runs []*run
+	// busyWorkers have replied Busy. failedWorkers have given another refusal, or none in time.
 	busyWorkers, failedWorkers []record.WorkerID
-	// isDeferred is true while the job waits without replicas for its input, or for that of an earlier job.
+	// fullOwners have replied Full.
+	fullOwners [record.OwnerCount]bool
+	// isDeferred is true while the job waits without replicas for its input, for that of an earlier job, or for an ack that it has had before.
 	isDeferred bool
-	// boundAt is when the last search began.
-	boundAt, unbindAt time.Duration
-}
-
-type replica struct {
-	record.Endpoint
-	offeredAt time.Duration
-	// replyDueAt is 0 once the worker has accepted.
-	replyDueAt time.Duration
-	needsProof bool
-}
-
-func (b *binding) getReplyDueAt() (earliest time.Duration) {
-	for _, offered := range b.replicas {
-		if earliest == 0 || offered.replyDueAt != 0 && offered.replyDueAt < earliest {
-			earliest = offered.replyDueAt
-		}
-	}
-	return earliest
-}
-
-func (b *binding) isBound() bool {
-	return len(b.replicas) == record.VoteQuorum && b.getReplyDueAt() == 0
-}
-
-func (b *binding) listWorkers() []record.WorkerID {
-	workers := make([]record.WorkerID, len(b.replicas))
-	for index := range b.replicas {
-		workers[index] = b.replicas[index].Worker
-	}
-	return workers
+	// boundAt is when the job had its first three replicas, or 0.
+	boundAt time.Duration
 }
 
 // binder is what a relay has learned from its own offers.
 type binder struct {
 	replyDelay delayEstimate
-	workers    map[record.WorkerID]workerRecord
-	// view is the memory for the policy's argument.
-	view placement.View
+	workers    [record.OwnerCount][]workerRecord
+	// Until busyUntil, three owners were too lately busy to ask for free slots. Until fullUntil, they were too lately full to ask at all.
+	busyUntil, fullUntil time.Duration
 }
 
 type workerRecord struct {
 	runCount                 uint32
 	reportedAt, avoidedUntil time.Duration
+	// bytesInFlight counts the inputs of this relay that the worker has yet to confirm.
+	bytesInFlight uint64
 }
 
 func newBinder() binder {
-	return binder{replyDelay: delayEstimate{mean: minReplyTimeout, minTimeout: minReplyTimeout}, workers: map[record.WorkerID]workerRecord{}}
+	return binder{replyDelay: delayEstimate{mean: minReplyTimeout, minTimeout: minReplyTimeout}}
 }
 
-// SetOwnLoad reports the runs of the relay's own worker, including those that wait.
+func (b *binder) findWorker(id record.WorkerID) *workerRecord {
+	return findOrAppend(&b.workers[id.Owner], int(id.Index))
+}
+
+// findOrAppend returns the element at index, after it has extended list to that.
+func findOrAppend[T any](list *[]T, index int) *T {
+	if index >= len(*list) {
+		*list = append(*list, make([]T, index+1-len(*list))...)
+	}
+	return &(*list)[index]
+}
+
+// SetOwnLoad reports the runs of the relay's own worker that a job of its owner cannot preempt.
 func (r *Relay) SetOwnLoad(now time.Duration, runCount int) {
 	if self := r.Directory.GetSelf(); self != nil {
-		r.binder.workers[self.Worker] = workerRecord{runCount: uint32(runCount), reportedAt: now}
+		known := r.binder.findWorker(self.Worker)
+		known.runCount, known.reportedAt = uint32(runCount), now
 	}
 }
 
-func (r *Relay) startBinding(j *job) {
-	j.binding = binding{boundAt: r.now}
-	r.sendOffers(j)
-	r.updateTimer(j)
+// completeBinding sends the offers that j lacks, or refuses it. The earlier replicas get the new list, since they forward the input.
+func (r *Relay) completeBinding(j *job) {
+	switch earlierCount := len(j.runs); {
+	case earlierCount == record.VoteQuorum:
+		if j.countRuns(func(open *run) bool { return open.isAccepted }) == record.VoteQuorum {
+			j.boundAt = r.now
+			r.emit(TraceBinding{j.RequestDigest, record.VoteQuorum})
+			r.measureOwnSlots(j)
+		}
+	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
+		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
+	case r.addRuns(j, record.VoteQuorum-len(j.runs), maxLeniency):
+		workers := j.listWorkers()
+		for index, open := range j.runs {
+			if open.hasStaleList = index < earlierCount && !open.isAccepted; !open.hasStaleList {
+				r.sendOffer(j, open, workers)
+			}
+		}
+	case countTrue(j.fullOwners[:]) >= record.VoteQuorum:
+		r.binder.fullUntil = r.now + replyValidity/2
+		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
+	default:
+		r.denyJob(j, newRefusal(overloadRetryAfterMs, "no three owners' workers accept the job"))
+	}
 }
 
-// sendOffers completes j.replicas, or refuses the job. The earlier replicas get the new list, since they forward the input.
-func (r *Relay) sendOffers(j *job) {
-	mayQueue := len(j.busyWorkers) >= maxBusyReplies
+func countTrue(conditions []bool) (count int) {
+	for _, condition := range conditions {
+		if condition {
+			count++
+		}
+	}
+	return count
+}
+
+// listWorkers returns those of the first three runs.
+func (b *binding) listWorkers() []record.WorkerID {
+	workers := make([]record.WorkerID, min(len(b.runs), record.VoteQuorum))
+	for index := range workers {
+		workers[index] = b.runs[index].Worker
+	}
+	return workers
+}
+
+// addRuns appends up to count runs on further owners, and reports whether it found that many.
+func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
+	expectedCount, mayQueue := len(j.runs)+count, len(j.busyWorkers) >= maxBusyReplies || r.now < r.binder.busyUntil
 	// Waiting at a trusted worker is better than a free slot at one that withholds.
-	isComplete := r.addReplicas(j, mayQueue, 0)
-	for leniency := 0; leniency <= record.OwnerCount && !isComplete; leniency++ {
-		isComplete = r.addReplicas(j, true, leniency)
-	}
-	if !isComplete || len(j.failedWorkers) > maxFailedOffers {
-		r.refuseJob(j, "no three owners' workers accept the job")
-		return
-	}
-	workers := j.listWorkers()
-	for index := range j.replicas {
-		offered := &j.replicas[index]
-		if offered.offeredAt == 0 {
-			offered.offeredAt, offered.replyDueAt = r.now, r.now+r.binder.replyDelay.getTimeout()<<(len(j.failedWorkers)/record.MaxFaultyOwners)
-		}
-		r.emit(SendToPeer{offered.Endpoint, relayprotocol.PeerMessage{
-			Kind: relayprotocol.PeerOffer, RequestDigest: j.RequestDigest, Request: &j.Request, Replicas: workers,
-			MayQueue: mayQueue || slices.Contains(j.busyWorkers, offered.Worker),
-		}})
-	}
-}
-
-// addReplicas takes from the policy's proposal the owners that j lacks, and reports whether it then has enough.
-func (r *Relay) addReplicas(j *job, includesBusy bool, leniency int) bool {
-	self := r.Directory.GetSelf()
-	if self == nil {
-		return false
-	}
-	view := r.buildView(self.Worker, leniency)
-	excluded := j.failedWorkers
-	if !includesBusy {
-		excluded = slices.Concat(excluded, j.busyWorkers)
-	}
-	for _, id := range excluded {
-		if workers := view.Owners[id.Owner].Workers; int(id.Index) < len(workers) {
-			workers[id.Index].Slots = 0
-		}
-	}
-	described := placement.NewJob(&j.Request)
-	described.Uplink = placement.Uplink{HasHome: true, HomeIndex: self.Worker.Index}
-	proposals, err := r.policy.Propose(context.Background(), view, []placement.Job{described})
-	if err != nil {
-		return false
-	}
-	for _, id := range proposals[0].Replicas {
-		isOwnerBound := slices.ContainsFunc(j.replicas, func(bound replica) bool { return bound.Worker.Owner == id.Owner })
-		if endpoint := r.Directory.FindWorker(id); endpoint != nil && !isOwnerBound && !slices.Contains(excluded, id) && len(j.replicas) < record.VoteQuorum {
-			j.replicas = append(j.replicas, replica{Endpoint: *endpoint})
-		}
-	}
-	return len(j.replicas) == record.VoteQuorum
-}
-
-// buildView overlays the seat's view with the relay's own records. From leniency 1 on, it avoids no single worker, and each further
-// step clears the least delayed of the suspects.
-func (r *Relay) buildView(self record.WorkerID, leniency int) *placement.View {
-	includesAvoided := leniency > 0
-	view, logged := &r.binder.view, &r.Directory.view.View
-	view.Seat = self.Owner
-	isStale := r.now-r.Directory.viewAt >= viewTimeout
-	for owner := range record.Owner(record.OwnerCount) {
-		workers := append(view.Owners[owner].Workers[:0], logged.Owners[owner].Workers...)
-		view.Owners[owner] = logged.Owners[owner]
-		view.Owners[owner].Workers = workers
-		if isStale {
-			view.Owners[owner].RunCount, view.Owners[owner].SlowdownPercent = 0, 100
-		}
-		for index := range workers {
-			id := record.WorkerID{Owner: owner, Index: uint16(index)}
-			if isStale {
-				workers[index] = placement.WorkerView{Slots: workers[index].Slots}
-			}
-			if r.Directory.FindWorker(id) == nil {
-				workers[index].Slots = 0
-			}
-			workers[index].Unreachable = owner == self.Owner && id != self // The input is here already.
-			workers[index].AvoidedBy[self.Owner] = workers[index].AvoidedBy[self.Owner] && !includesAvoided
-		}
-	}
-	suspects, delaysMs := &view.Owners[self.Owner].Suspects, r.Directory.view.DelaysMs
-	suspects[self.Owner] = false // The own run needs no transfer, and its worker answers from its real queue.
-	for range leniency - 1 {
-		best := -1
-		for owner, isSuspect := range suspects {
-			if isSuspect && (best < 0 || delaysMs[owner] < delaysMs[best]) {
-				best = owner
+	for leniency := -1; leniency <= lastLeniency && len(j.runs) < expectedCount; leniency++ {
+		for _, endpoint := range r.proposeWorkers(j, mayQueue, max(leniency, 0)) {
+			if len(j.runs) < expectedCount {
+				r.addRun(j, *endpoint, mayQueue)
 			}
 		}
-		suspects[max(best, 0)] = false
+		mayQueue = true
 	}
-	for id, known := range r.binder.workers {
-		workers, isFresh, isAvoided := view.Owners[id.Owner].Workers, r.now-known.reportedAt < reportedLoadTimeout, r.now < known.avoidedUntil
-		switch {
-		case int(id.Index) >= len(workers) || !isFresh && !isAvoided:
-			delete(r.binder.workers, id)
-		case isAvoided:
-			workers[id.Index].AvoidedBy[self.Owner] = !includesAvoided
-		default:
-			workers[id.Index].RunCount = known.runCount
-		}
-	}
-	return view
+	return len(j.runs) == expectedCount
 }
 
-func (r *Relay) handleReply(j *job, index int, reply *relayprotocol.PeerMessage) {
-	offered := &j.replicas[index]
-	if offered.replyDueAt == 0 {
+func (r *Relay) addRun(j *job, endpoint record.Endpoint, mayQueue bool) *run {
+	timeout := r.binder.replyDelay.getTimeout() << min(len(j.failedWorkers)/record.MaxFaultyOwners, maxTimeoutDoublings)
+	added := &run{Endpoint: endpoint, offeredAt: r.now, replyDueAt: r.now + timeout, mayQueue: mayQueue}
+	added.isDoubtful = !r.isOwn(added) && r.delays.isDoubtful(endpoint.Worker.Owner)
+	j.runs = append(j.runs, added)
+	return added
+}
+
+func (r *Relay) sendOffer(j *job, offered *run, replicas []record.WorkerID) {
+	r.emit(SendToPeer{offered.Endpoint, relayprotocol.PeerMessage{
+		Kind: relayprotocol.PeerOffer, RequestDigest: j.RequestDigest, Request: &j.Request, Replicas: replicas, MayQueue: offered.mayQueue,
+	}})
+}
+
+func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessage) {
+	if offered.isAccepted || offered.replyDueAt == 0 && !reply.Verdict.IsAcceptance() {
 		return
 	}
-	if offered.TLSKey != r.Directory.key {
-		r.binder.replyDelay.addSample(r.now - offered.offeredAt)
+	if offered.replyDelay = r.now - offered.offeredAt; !r.isOwn(offered) {
+		r.binder.replyDelay.addSample(offered.replyDelay)
 	}
-	r.binder.workers[offered.Worker] = workerRecord{runCount: reply.RunCount, reportedAt: r.now}
-	if reply.Verdict == relayprotocol.Accepted {
-		if offered.replyDueAt = 0; j.isBound() {
-			r.finishBinding(j)
+	known := r.binder.findWorker(offered.Worker)
+	known.runCount, known.reportedAt, known.avoidedUntil = reply.RunCount, r.now, 0
+	switch {
+	case reply.Verdict.IsAcceptance():
+		r.acceptRun(j, offered, reply)
+	case reply.Verdict == relayprotocol.Busy && !offered.mayQueue:
+		r.recordDelay(offered.Worker, 0, offered.replyDelay)
+		j.runs = slices.DeleteFunc(j.runs, func(open *run) bool { return open == offered })
+		if j.busyWorkers = append(j.busyWorkers, offered.Worker); countOwners(j.busyWorkers) >= record.VoteQuorum {
+			r.binder.busyUntil = r.now + replyValidity/2
 		}
-		return
+	default:
+		j.fullOwners[offered.Worker.Owner] = j.fullOwners[offered.Worker.Owner] || reply.Verdict == relayprotocol.Full
+		r.failOffer(j, offered)
 	}
-	// An honest worker is not busy for an offer that may queue.
-	if reply.Verdict == relayprotocol.Busy && len(j.busyWorkers) < maxBusyReplies+record.VoteQuorum && !slices.Contains(j.busyWorkers, offered.Worker) {
-		j.busyWorkers = append(j.busyWorkers, offered.Worker)
-	} else {
-		j.failedWorkers = append(j.failedWorkers, offered.Worker)
-	}
-	j.replicas = slices.Delete(j.replicas, index, index+1)
-	r.sendOffers(j)
 }
 
-func (r *Relay) finishBinding(j *job) {
-	endpoints := make([]record.Endpoint, len(j.replicas))
-	for index := range j.replicas {
-		endpoints[index] = j.replicas[index].Endpoint
+func countOwners(workers []record.WorkerID) int {
+	var isListed [record.OwnerCount]bool
+	for _, id := range workers {
+		isListed[id.Owner] = true
 	}
-	r.emit(SetReplicas{j.RequestDigest, endpoints})
-	j.unbindAt = r.now + maxBindingAge
-	r.advanceDevice(j.getDevice())
+	return countTrue(isListed[:])
 }
 
-func (r *Relay) replaceSilentReplicas(j *job) {
-	r.releaseReplicas(j, func(offered replica) bool {
-		if offered.replyDueAt == 0 || offered.replyDueAt > r.now {
-			return true
+func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage) {
+	offered.isAccepted, offered.isHeld = true, reply.Verdict == relayprotocol.Held
+	if offered.mayQueue {
+		offered.wait = min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait)
+	}
+	if offered.hasStaleList {
+		r.sendOffer(j, offered, j.listWorkers())
+	}
+	if reply.HasInput {
+		offered.inputAt = r.now
+	}
+	if offered.isHeld {
+		offered.needsProof = true
+		r.sendProof(j, offered)
+	}
+	if j.boundAt != 0 {
+		if r.emit(TraceBinding{j.RequestDigest, len(j.runs)}); offered.proof == nil {
+			r.logHedge(j, offered)
 		}
-		j.failedWorkers = append(j.failedWorkers, offered.Worker)
-		r.binder.workers[offered.Worker] = workerRecord{avoidedUntil: r.now + avoidanceTimeout}
-		return false
-	})
-	r.sendOffers(j)
+	}
+}
+
+// failOffer removes a run that was refused or got no reply, unless the log has named it.
+func (r *Relay) failOffer(j *job, offered *run) {
+	r.recordDelay(offered.Worker, 0, r.now-offered.offeredAt)
+	j.failedWorkers = append(j.failedWorkers, offered.Worker)
+	if offered.isLate, offered.replyDueAt = true, 0; offered.proof == nil {
+		j.runs = slices.DeleteFunc(j.runs, func(open *run) bool { return open == offered })
+	}
+}
+
+// getUnbindAt returns 0 unless j holds replicas although no seat has it.
+func (j *job) getUnbindAt() time.Duration {
+	if j.boundAt == 0 || j.isSent {
+		return 0
+	}
+	return j.boundAt + maxBindingAge
 }
 
 // deferBinding releases the replicas of a job that cannot be sent yet.
 func (r *Relay) deferBinding(j *job) {
-	r.releaseReplicas(j, nil)
-	r.emit(SetReplicas{j.RequestDigest, nil})
-	j.binding, j.carriage = binding{isDeferred: true}, carriage{}
-	r.advanceDevice(j.getDevice())
-}
-
-// releaseReplicas withdraws the offers, except those for which isKept, which may be nil, is true.
-func (r *Relay) releaseReplicas(j *job, isKept func(replica) bool) {
-	j.replicas = slices.DeleteFunc(j.replicas, func(offered replica) bool {
-		isReleased := isKept == nil || !isKept(offered)
-		if isReleased {
-			r.emit(SendToPeer{offered.Endpoint, relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: j.RequestDigest}})
-		}
-		return isReleased
-	})
-}
-
-// sendProofs sends the ack, if the job has one, to the replicas that have asked for it.
-func (r *Relay) sendProofs(j *job) {
-	for index := range j.replicas {
-		if bound := &j.replicas[index]; bound.needsProof && j.ack != nil {
-			bound.needsProof = false
-			r.emit(SendToPeer{bound.Endpoint, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProof, RequestDigest: j.RequestDigest, Ack: j.ack}})
-		}
-	}
+	r.releaseRuns(j, func(*run) bool { return true })
+	r.emit(TraceBinding{j.RequestDigest, 0})
+	j.binding, j.voting, j.carriage = binding{isDeferred: true}, voting{}, carriage{}
 }

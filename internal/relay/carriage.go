@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -12,27 +11,33 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file takes one job's request and votes into the log, and its proofs back.
+// This file takes one job's request, hedges and votes into the log, and its proofs back.
 
 const (
 	// batchLifetime is how long a carrier can delay a request. The relay and the replicas hold the input for longer.
 	batchLifetime = 2 * time.Second
-	// voteDelay is how long a vote waits for the job's others, with which it shares its frame and its output.
-	voteDelay = 5 * time.Millisecond
+	// voteDelay is how long a vote that decides nothing waits for the job's others, with which it shares its frame and its output.
+	voteDelay = 40 * time.Millisecond
 	// maxTimeoutDoublings makes the longest timeout about a second.
 	maxTimeoutDoublings = 5
 )
 
 // carriage is a job's exchange with the seats.
 type carriage struct {
-	// submission is nil until the job is ready for the log.
+	isSent bool
+	// submission is nil if the job had its ack before it came here.
 	submission *payload.Submission
 	expiryMs   uint64
 	seats      [record.OwnerCount]subscription
-	// sentCount counts the subscriptions that the job has had.
+	// sentCount counts the carriers that the job has had.
 	sentCount int
-	// replicaEndpoints are those of the ack and the extensions.
-	replicaEndpoints []record.Endpoint
+	probe     probe
+
+	ack   *deviceprotocol.Answer
+	ackAt time.Duration
+	// lastExtension is the position of the last one in the log.
+	lastExtension logPosition
+	hedges        []payload.Hedge
 	// The first flushedCount of votes are due at the seats. The others are at flushAt.
 	votes        []payload.Vote
 	flushedCount int
@@ -42,33 +47,40 @@ type carriage struct {
 	timeoutCount int
 }
 
+type logPosition struct {
+	height uint64
+	index  uint32
+}
+
 // subscription is what one seat has got of a job.
 type subscription struct {
-	// sentAt is 0 unless the seat follows the job.
-	sentAt    time.Duration
-	voteCount int
-	hasDenied bool
+	// sentAt is 0 unless the seat carries the job.
+	sentAt                time.Duration
+	hedgeCount, voteCount int
+	hasDenied             bool
 	// hasAcked keeps a seat from repeating an old ack, which would count as a slow delivery.
 	hasAcked bool
 }
-
-func (c *carriage) isSent() bool { return c.submission != nil }
 
 func (r *Relay) startCarriage(j *job) {
 	self := r.Directory.GetSelf()
 	logTimeMs, hasLogTime := r.carriers.estimateLogTimeMs(r.now)
 	if self == nil || !hasLogTime {
-		r.refuseJob(j, "the relay is not connected to the seats")
+		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the relay is not connected to the seats"))
 		return
 	}
-	j.submission = &payload.Submission{
-		SignedRequest: j.SignedRequest, DeviceKey: j.DeviceKey, Proposal: placement.Proposal{RelayIndex: self.Worker.Index, Replicas: j.listWorkers()},
-		HeadStartMs: uint16(min(r.carriers.proofDelay.mean, batchLifetime).Milliseconds()),
+	if !j.IsAcked {
+		j.submission = &payload.Submission{
+			SignedRequest: j.SignedRequest, DeviceKey: j.DeviceKey, Proposal: placement.Proposal{RelayIndex: self.Worker.Index, Replicas: j.listWorkers()},
+			HeadStartMs: uint16(min(r.carriers.proofDelay.mean, batchLifetime).Milliseconds()),
+		}
 	}
-	j.expiryMs, j.expiresAt, j.unbindAt = logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime, 0
+	j.isSent, j.expiryMs, j.expiresAt = true, logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime
+	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
 	r.reviewCarriers()
 	r.awaitProof(j)
 	r.sendToCarriers(j)
+	r.startProbe(j)
 	r.updateTimer(j)
 }
 
@@ -76,33 +88,49 @@ func (r *Relay) awaitProof(j *job) {
 	j.proofDueAt = r.now + r.carriers.proofDelay.getTimeout()<<min(j.timeoutCount, maxTimeoutDoublings)
 }
 
-// sendToCarriers gives each active seat what it lacks of j, and reports whether one did not follow j yet.
+func (j *job) newWatch() *relayprotocol.Watch {
+	watch := &relayprotocol.Watch{Tag: j.getTag(), Request: &j.Request}
+	if j.ack != nil {
+		watch.AckHeight = j.ack.GetHeight()
+	}
+	return watch
+}
+
+// sendToCarriers gives each active seat what it lacks of j, and reports whether one did not carry j yet.
 func (r *Relay) sendToCarriers(j *job) (hasNewSeat bool) {
 	for seat := range r.carriers.iterateActive {
 		sent := &j.seats[seat]
-		message := SendToSeat{Seat: seat, Tag: j.getTag(), Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount]}
+		message := SendToSeat{
+			Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
+			Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
+		}
 		switch {
-		case sent.hasDenied || sent.sentAt != 0 && len(message.Votes) == 0:
+		case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
 			continue
 		case sent.sentAt != 0:
-		case j.ack == nil:
-			message.Submission, message.ExpiryMs = j.submission, j.expiryMs
-			message.Relay = record.WorkerID{Owner: r.Directory.owner, Index: j.submission.Proposal.RelayIndex}
+		case j.ack == nil && !j.IsAcked:
+			message.Submission = j.submission
 		default:
-			message.Watch = &relayprotocol.Watch{Tag: j.getTag(), JobID: j.Request.JobID, AckHeight: j.ack.Checkpoint.Checkpoint.Height}
+			message.Watch = j.newWatch()
 		}
-		if sent.voteCount = j.flushedCount; sent.sentAt == 0 {
+		if message.Submission == nil {
+			logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
+			message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
+		}
+		if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
 			sent.sentAt, hasNewSeat = r.now, true
 			if j.sentCount++; j.sentCount > 1 {
 				r.carriers.copyDebt++
 			}
 		}
+		message.Relay = r.Directory.lastID
 		r.emit(message)
 	}
 	return hasNewSeat
 }
 
-func (r *Relay) cancelSubscriptions(j *job) {
+func (r *Relay) closeCarriage(j *job) {
+	r.finishProbe(j)
 	for seat := range record.Owner(record.OwnerCount) {
 		if j.seats[seat].sentAt != 0 {
 			r.emit(SendToSeat{Seat: seat, Tag: j.getTag(), IsCanceled: true})
@@ -110,22 +138,17 @@ func (r *Relay) cancelSubscriptions(j *job) {
 	}
 }
 
-func (r *Relay) addVote(j *job, vote *payload.Vote) {
-	if slices.ContainsFunc(j.votes, func(known payload.Vote) bool { return known.Worker == vote.Worker }) {
-		return
-	}
-	if isRemote := func(vote payload.Vote) bool { return vote.Key != r.Directory.key }; isRemote(*vote) && !slices.ContainsFunc(j.votes, isRemote) {
-		r.recordFirstVote(j)
-	}
-	if j.votes = append(j.votes, *vote); len(j.votes) == record.VoteQuorum {
-		r.flushVotes(j)
+func (r *Relay) queueVote(j *job, vote *payload.Vote) {
+	j.votes = append(j.votes, *vote)
+	if matchingCount := j.countMatchingVotes(); matchingCount >= record.VoteQuorum || matchingCount < len(j.votes) {
+		r.flushEntries(j)
 	} else if j.flushAt == 0 {
 		j.flushAt = r.now + voteDelay
 	}
 }
 
-func (r *Relay) flushVotes(j *job) {
-	if j.flushedCount, j.flushAt = len(j.votes), 0; !j.isSent() {
+func (r *Relay) flushEntries(j *job) {
+	if j.flushedCount, j.flushAt = len(j.votes), 0; !j.isSent {
 		return
 	}
 	if r.sendToCarriers(j); j.ack != nil {
@@ -133,10 +156,9 @@ func (r *Relay) flushVotes(j *job) {
 	}
 }
 
-// awaitOutcome expects a proof only if the relay's own votes decide the job. Otherwise the log adds replicas, in its own time.
+// awaitOutcome expects a proof only if the relay's votes decide the job.
 func (r *Relay) awaitOutcome(j *job) {
-	differs := func(vote payload.Vote) bool { return !bytes.Equal(vote.Output, j.votes[0].Output) }
-	if j.proofDueAt, j.timeoutCount = 0, 0; j.flushedCount == record.VoteQuorum && !j.ack.Record.Repaired && !slices.ContainsFunc(j.votes, differs) {
+	if j.proofDueAt, j.timeoutCount = 0, 0; j.countMatchingVotes() >= record.VoteQuorum {
 		r.awaitProof(j)
 	}
 }
@@ -153,76 +175,96 @@ func (r *Relay) handleProofTimeout(j *job) {
 func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *deviceprotocol.Answer) {
 	r.now = now
 	j := r.byTag[answer.Tag]
-	if j == nil || j.seats[seat].sentAt == 0 {
+	if j == nil || j.seats[seat].sentAt == 0 && !j.probe.isAt(seat) {
 		return
 	}
-	sentAt := j.seats[seat].sentAt
-	if answer.Kind.IsFinal() {
+	sent := j.seats[seat]
+	if answer.Kind.IsFinal() && sent.sentAt != 0 {
 		j.seats[seat] = subscription{hasDenied: true}
 	}
 	switch {
 	case answer.Kind == deviceprotocol.AnswerAck:
-		if answer.Ack.Record.EntrySeat == seat && !j.seats[seat].hasAcked {
+		if sent.sentAt != 0 && !sent.hasAcked && answer.Ack.Record.EntrySeat == seat && j.submission != nil {
 			j.seats[seat].hasAcked = true
-			r.carriers.recordDelivery(seat, sentAt, now)
+			r.carriers.recordDelivery(seat, sent.sentAt, now)
 		}
 		if j.ack == nil {
-			r.handleAck(j, answer)
+			r.handleAck(j, new(*answer))
 		}
+		r.recordProbeAck(j, seat)
 	case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:
-		r.addLoggedReplicas(j, answer.Extension.Record.Replicas)
-		r.answerDevice(j, *answer)
+		r.handleExtension(j, new(*answer))
 	case answer.Kind == deviceprotocol.AnswerOutcome && j.ack != nil:
 		r.carriers.provenAt = now
 		r.answerDevice(j, *answer)
 		r.endJob(j)
-	case answer.Kind.IsFinal():
+	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)
 	}
-	r.updateTimer(j)
+	r.reviewJob(j)
 }
 
+// handleAck makes the job's runs those of the log, which may have repaired them or taken those of another relay.
 func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
-	assignment := answer.Ack.Record
-	j.ack, j.expiresAt = answer.Ack, r.now+outcomeTimeout
+	j.ack, j.ackAt, j.expiresAt, j.isDeferred = answer, r.now, r.now+outcomeTimeout, false
 	r.answerDevice(j, *answer)
-	r.releaseReplicas(j, func(bound replica) bool { return slices.Contains(assignment.Replicas, bound.Endpoint) })
-	r.sendProofs(j)
-	if assignment.Relay == nil || assignment.Relay.TLSKey != r.Directory.key {
-		r.refuseJob(j, "the log has named another relay")
-		return
+	if j.IsAcked {
+		j.boundAt = r.now
 	}
-	if j.replicaEndpoints = assignment.Replicas; len(j.replicas) < len(assignment.Replicas) {
-		r.emit(SetReplicas{j.RequestDigest, assignment.Replicas})
+	r.addLoggedRuns(j, answer, answer.Ack.Record.Replicas)
+	r.releaseUnloggedRuns(j)
+	if len(answer.Ack.Record.Replicas) == 0 {
+		j.isDeferred = true // The log has ended the job at once.
 	}
 	r.awaitOutcome(j)
 }
 
-func (r *Relay) addLoggedReplicas(j *job, added []record.Endpoint) {
-	for _, endpoint := range added {
-		if !slices.Contains(j.replicaEndpoints, endpoint) {
-			j.replicaEndpoints = append(slices.Clip(j.replicaEndpoints), endpoint)
-			r.emit(SetReplicas{j.RequestDigest, j.replicaEndpoints})
+// releaseUnloggedRuns keeps the hedges that the log can still take.
+func (r *Relay) releaseUnloggedRuns(j *job) {
+	var proposed []record.WorkerID
+	if j.submission != nil {
+		proposed = j.submission.Proposal.Replicas
+	}
+	var isLogged [record.OwnerCount]bool
+	for _, open := range j.runs {
+		isLogged[open.Worker.Owner] = isLogged[open.Worker.Owner] || open.proof != nil
+	}
+	r.releaseRuns(j, func(open *run) bool {
+		return open.proof == nil && (isLogged[open.Worker.Owner] || slices.Contains(proposed, open.Worker))
+	})
+	isReleased := func(vote payload.Vote) bool { return j.findRun(vote.Key) == nil }
+	if slices.ContainsFunc(j.votes, isReleased) {
+		// Earlier messages share the old array.
+		j.votes, j.flushedCount = slices.DeleteFunc(slices.Clone(j.votes), isReleased), 0
+		for seat := range j.seats {
+			j.seats[seat].voteCount = 0
 		}
+		r.flushEntries(j)
 	}
 }
 
-// handleDenial leaves conflicts, gaps and refusals to the device, which has the outbox.
+func (r *Relay) handleExtension(j *job, answer *deviceprotocol.Answer) {
+	last, position := j.lastExtension, logPosition{answer.GetCheckpoint().Height, answer.Extension.Index}
+	if position.height > last.height || position.height == last.height && position.index > last.index {
+		j.lastExtension = position
+		r.addLoggedRuns(j, answer, answer.Extension.Record.Replicas)
+		r.releaseUnloggedRuns(j)
+		r.answerDevice(j, *answer)
+	}
+}
+
+// handleDenial passes conflicts, gaps and refusals on to the device, which has the outbox.
 func (r *Relay) handleDenial(j *job, seat record.Owner, answer *deviceprotocol.Answer) {
-	denialCount, isFollowed := 0, false
+	denialCount, isCarried := 0, false
 	for _, sent := range j.seats {
-		if isFollowed = isFollowed || sent.sentAt != 0; sent.hasDenied {
+		if isCarried = isCarried || sent.sentAt != 0; sent.hasDenied {
 			denialCount++
 		}
 	}
 	switch {
-	case denialCount >= record.VoteQuorum || seat == r.Directory.owner && !isFollowed:
-		reason := answer.Reason
-		if answer.Kind != deviceprotocol.AnswerRefused {
-			reason = "the seats did not take the request"
-		}
-		r.refuseJob(j, reason)
-	case !isFollowed && !r.sendToCarriers(j):
+	case denialCount >= record.VoteQuorum || seat == r.Directory.owner && !isCarried:
+		r.denyJob(j, *answer)
+	case !isCarried && !r.sendToCarriers(j):
 		r.replaceCarriers()
 		r.sendToCarriers(j)
 	}

@@ -9,15 +9,17 @@ import (
 )
 
 // This file chooses the seats that carry a relay's jobs. Normally that is the own seat alone. After a timeout two
-// others join a race, and the first to have a request logged remains. The own seat then races that one until it wins.
+// others join a race, and the first to have a request logged remains. The relay returns once the own seat is timely (probe.go).
 
 const (
 	minProofTimeout = 25 * time.Millisecond
 	// stallInterval spaces the replacements while no seat delivers. One of three seats is honest and timely, so the log
 	// itself is then slow, and further copies would only slow it more.
 	stallInterval = time.Second
-	// returnInterval spaces the races of the own seat, whose proofs need no verification.
+	// returnInterval spaces the returns to the own seat, whose proofs need no verification.
 	returnInterval = time.Second
+	// rivalInterval is how long a rival carries the jobs. It could otherwise hold them a little longer each time, and so raise the timeout.
+	rivalInterval = 2 * time.Second
 	// Three seats check each copy of a job, so the races of an overloaded log would cause ever more. Each job and each
 	// second repay this many copies.
 	copiesPerJob    = 0.1
@@ -37,6 +39,11 @@ type carriers struct {
 	// replacement. Only that part delays the next one, since two seats in a row may lie.
 	copyDebt, earlierCopyDebt float64
 	repaidAt                  time.Duration
+	// ownLag is the mean time by which the own seat's acks follow a rival's.
+	ownLag, probedAt time.Duration
+	probeCount       int
+	// returnedAt is when the own seat last became active.
+	returnedAt time.Duration
 }
 
 // offsetBias keeps a known offset positive. The log clock starts at 0 and loses time, so it can be below the relay's.
@@ -91,9 +98,13 @@ func (c *carriers) estimateLogTimeMs(now time.Duration) (timeMs uint64, isKnown 
 func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) {
 	c.proofDelay.addSample(now - sentAt)
 	if c.provenAt = now; c.seats[seat].isActive && (seat == c.own || sentAt >= c.racedAt) {
-		for other := range c.seats {
-			c.seats[other].isActive = other == int(seat)
-		}
+		c.activateOnly(seat)
+	}
+}
+
+func (c *carriers) activateOnly(seat record.Owner) {
+	for other := range c.seats {
+		c.seats[other].isActive = other == int(seat)
 	}
 }
 
@@ -129,11 +140,17 @@ func (r *Relay) reviewCarriers() {
 	c := &r.carriers
 	c.repayCopies(r.now, 1)
 	switch own := &c.seats[c.own]; {
-	case own.isConnected && !own.isActive && (r.now-c.racedAt >= returnInterval && c.copyDebt == 0 || !c.hasActiveSeat()):
-		own.isActive, c.racedAt = true, r.now
+	case own.isConnected && !own.isActive && (c.ownLag < returnLag && r.now-c.returnedAt >= returnInterval && c.copyDebt == 0 || !c.hasActiveSeat()):
+		c.activateOnly(c.own)
+		c.returnedAt = r.now
 		r.resendAwaitingJobs()
-	case !c.hasActiveSeat():
+	case !c.hasActiveSeat() || !own.isActive && r.now-c.racedAt >= rivalInterval && c.copyDebt == 0:
 		r.replaceCarriers()
+	case own.isActive && c.ownLag > maxOwnLag && c.copyDebt == 0:
+		r.replaceCarriers()
+		if own.isActive = false; !c.hasActiveSeat() {
+			own.isActive = true
+		}
 	}
 }
 
@@ -141,6 +158,9 @@ func (r *Relay) replaceLateCarriers() {
 	c := &r.carriers
 	c.repayCopies(r.now, 0)
 	if c.earlierCopyDebt == 0 && (c.provenAt > c.replacedAt || c.replacedAt == 0) || r.now-max(c.replacedAt, c.provenAt) >= stallInterval {
+		if c.seats[c.own].isActive {
+			c.ownLag = max(c.ownLag, maxOwnLag) // A return needs new probes.
+		}
 		r.replaceCarriers()
 	}
 }
@@ -148,13 +168,10 @@ func (r *Relay) replaceLateCarriers() {
 // replaceCarriers activates the record.MaxFaultyOwners seats that failed longest ago. Among equals, relays start at
 // different seats. The replaced ones keep what they have, and may still answer. The own seat stays in the race.
 func (r *Relay) replaceCarriers() {
-	c, start := &r.carriers, int(r.carriers.own)
-	if self := r.Directory.GetSelf(); self != nil {
-		start += int(self.Worker.Index)
-	}
+	c, start := &r.carriers, int(r.carriers.own)+int(r.Directory.lastID.Index)
 	var candidates []*carrier
 	for offset := range record.OwnerCount {
-		if seat := &c.seats[(start+offset)%record.OwnerCount]; seat.isConnected && !seat.isActive {
+		if seat := &c.seats[(start+offset)%record.OwnerCount]; seat.isConnected && !seat.isActive && (seat != &c.seats[c.own] || c.ownLag <= maxOwnLag) {
 			candidates = append(candidates, seat)
 		}
 	}
@@ -169,6 +186,7 @@ func (r *Relay) replaceCarriers() {
 		seat.isActive = true
 	}
 	c.replacedAt, c.racedAt, c.earlierCopyDebt = r.now, r.now, c.copyDebt
+	r.stats.CarrierChanges++
 	r.resendAwaitingJobs()
 }
 

@@ -16,44 +16,45 @@ const (
 	// Each logged run repays 1/earningDivisor of its price beyond that price, which covers the offers that honest
 	// failures leave unlogged. It is also the most that an owner can use outside the log.
 	earningDivisor = 16
-	// maxAckAge is the age up to which an ack repays an offer. It exceeds the life of an offer without one.
-	maxAckAge = 10 * time.Second
-	// confirmationRetention exceeds maxAckAge by what the clocks of the log and of a seat may differ.
-	confirmationRetention = 6 * maxAckAge
+	// maxProofAge is the age up to which a proof repays an offer. It exceeds the life of an offer without one.
+	maxProofAge = 10 * time.Second
+	// confirmationRetention exceeds maxProofAge by what the clocks of the log and of a seat may differ.
+	confirmationRetention = 6 * maxProofAge
 )
 
-// Credit is a replica's account of the work that it does on the word of each owner's relays. Time does not refill it.
-type Credit struct {
+// credit is a replica's account of the work that it does on the word of each owner's relays. Time does not refill it.
+type credit struct {
 	limit time.Duration
 	debts [record.OwnerCount]time.Duration
-	// confirmed holds two generations of the request digests that Confirm has taken. The first began at rotatedAt.
+	// confirmed holds two generations of the request digests that confirm has taken. The first began at rotatedAt.
 	confirmed [2]map[record.Digest]struct{}
 	rotatedAt time.Duration
 }
 
-// NewCredit returns the Credit of a worker with slotCount slots.
-func NewCredit(slotCount int) Credit { return Credit{limit: time.Duration(slotCount) * creditPerSlot} }
+func newCredit(slotCount int) credit { return credit{limit: time.Duration(slotCount) * creditPerSlot} }
+
+func getCost(request *record.Request) time.Duration {
+	return time.Duration(request.CostMs) * time.Millisecond
+}
 
 func computePrice(request *record.Request) time.Duration {
-	return max(time.Duration(request.CostMs)*time.Millisecond+time.Duration(request.InputBytes)*pricePerInputByte, minPrice)
+	return max(getCost(request)+time.Duration(request.InputBytes)*pricePerInputByte, minPrice)
 }
 
-// Acquire charges the offer of request, unless its owner's credit is spent. A job above the whole credit still passes.
-func (c *Credit) Acquire(request *record.Request) bool {
-	debt := &c.debts[request.JobID.Device.Owner]
-	if *debt >= c.limit {
-		return false
+func (c *credit) isAvailable(owner record.Owner) bool { return c.debts[owner] < c.limit }
+
+// acquire charges the offer of request, unless its owner's credit is spent. A job above the whole credit still passes.
+func (c *credit) acquire(request *record.Request) bool {
+	isAvailable := c.isAvailable(request.JobID.Device.Owner)
+	if isAvailable {
+		c.debts[request.JobID.Device.Owner] += computePrice(request)
 	}
-	*debt += computePrice(request)
-	return true
+	return isAvailable
 }
 
-// Refund undoes Acquire, for an offer that the log has confirmed or that has cost nothing.
-func (c *Credit) Refund(request *record.Request) { c.repay(request, computePrice(request)) }
-
-// Confirm reports whether this is the first sign that the log has named this worker for the job. A relay can offer a logged
-// job again and repeat its ack, which must repay nothing. now is a monotonic time.
-func (c *Credit) Confirm(now time.Duration, requestDigest record.Digest) (isFirst bool) {
+// confirm reports whether this is the first sign that the log has named this worker for the job. A relay can offer a logged
+// job again and repeat its proof, which must repay nothing.
+func (c *credit) confirm(now time.Duration, requestDigest record.Digest) (isFirst bool) {
 	if c.confirmed[0] == nil || now-c.rotatedAt >= confirmationRetention {
 		c.confirmed, c.rotatedAt = [...]map[record.Digest]struct{}{{}, c.confirmed[0]}, now
 	}
@@ -63,18 +64,18 @@ func (c *Credit) Confirm(now time.Duration, requestDigest record.Digest) (isFirs
 	return !isInCurrent && !isInPrevious
 }
 
-// IsRecentAck reports whether Credit.Confirm would still remember an earlier use of ack.
-func (r *Relay) IsRecentAck(now time.Duration, ack *record.Ack) bool {
+// isRecentProof reports whether credit.confirm would still remember an earlier use of the proof.
+func (r *Relay) isRecentProof(now time.Duration, proof *record.Inclusion) bool {
 	logTimeMs, isKnown := r.carriers.estimateLogTimeMs(now)
-	return isKnown && ack.Checkpoint.Checkpoint.ClockMs+uint64(maxAckAge.Milliseconds()) >= logTimeMs
+	return isKnown && proof.Checkpoint.Checkpoint.ClockMs+uint64(maxProofAge.Milliseconds()) >= logTimeMs
 }
 
-// Earn follows each run for which the log has named this worker, offered or not.
-func (c *Credit) Earn(request *record.Request) {
+// earn follows each run for which the log has named this worker, offered or not.
+func (c *credit) earn(request *record.Request) {
 	c.repay(request, computePrice(request)/earningDivisor)
 }
 
-func (c *Credit) repay(request *record.Request, amount time.Duration) {
+func (c *credit) repay(request *record.Request, amount time.Duration) {
 	debt := &c.debts[request.JobID.Device.Owner]
 	*debt = max(*debt-amount, 0)
 }

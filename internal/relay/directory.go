@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -14,9 +15,15 @@ type Directory struct {
 
 	fleet relayprotocol.Fleet
 	// byKey is indexed by owner first, since an owner can enroll the key of another's worker.
-	byKey      [record.OwnerCount]map[record.PublicKey]*record.Endpoint
-	view       relayprotocol.View
-	viewAt     time.Duration
+	byKey [record.OwnerCount]map[record.PublicKey]*record.Endpoint
+	// lastID is this worker's, also after the fleet has ceased to list it.
+	lastID record.WorkerID
+	view   relayprotocol.View
+	viewAt time.Duration
+	// upCounts counts the workers that have slots in view.
+	upCounts [record.OwnerCount]int
+	// policyView is the memory for the policy's argument.
+	policyView placement.View
 	deviceKeys map[string]record.PublicKey
 }
 
@@ -31,11 +38,19 @@ func (d *Directory) SetFleet(fleet *relayprotocol.Fleet) {
 			}
 		}
 	}
+	if self := d.GetSelf(); self != nil {
+		d.lastID = self.Worker
+	}
 }
 
 // SetView retains view.
 func (d *Directory) SetView(now time.Duration, view *relayprotocol.View) {
-	d.view, d.viewAt = *view, now
+	d.view, d.viewAt, d.upCounts = *view, now, [record.OwnerCount]int{}
+	for owner := range view.Owners {
+		for _, worker := range view.Owners[owner].Workers {
+			d.upCounts[owner] += int(min(worker.Slots, 1))
+		}
+	}
 }
 
 // GetSelf returns this worker, or nil until the fleet lists it.

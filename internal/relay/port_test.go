@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -36,12 +37,21 @@ type seatModel struct {
 
 type modelJob struct {
 	Submission
-	hasInput                bool
-	acceptedBy              map[record.WorkerID]bool
+	hasInput bool
+	// acceptedBy and holders have accepted the job, and have its input.
+	acceptedBy, holders     map[record.WorkerID]bool
 	ack                     *record.Ack
+	loggedWorkers           []record.WorkerID
 	voters                  map[record.Owner]bool
 	answers                 []deviceprotocol.AnswerKind
 	submittedAt, answeredAt time.Duration
+}
+
+// workerModel is how a worker treats the jobs that it has accepted. The zero value is honest and timely.
+type workerModel struct {
+	// inputDelay slows the transfers to and from it, and forwardingDelay only the latter.
+	inputDelay, forwardingDelay       time.Duration
+	withholdsVotes, withholdsReceipts bool
 }
 
 type timedEvent struct {
@@ -61,12 +71,17 @@ type port struct {
 	// getVerdict returns 0 for no reply. Nil accepts every offer.
 	getVerdict   func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict
 	stalledUntil time.Duration
-	// forwardingDelay precedes each run. siblingDelays has the answers of the own workers that give one, by index.
-	forwardingDelay time.Duration
-	siblingDelays   map[uint16]time.Duration
-	provenWorkers   []record.WorkerID
-	moveTargets     []uint16
-	jobs            map[record.Digest]*modelJob
+	// getWorker may be nil.
+	getWorker  func(record.WorkerID) workerModel
+	inputBytes uint32
+	isAcked    bool
+	// sentInputCount counts the relay's own transfers.
+	sentInputCount int
+	runCounts      [record.OwnerCount]int
+	observations   Pool
+	provenWorkers  []record.WorkerID
+	moveTargets    []uint16
+	jobs           map[record.Digest]*modelJob
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
@@ -111,13 +126,14 @@ func (p *port) getHopDelay() time.Duration {
 // submit starts the next job of device now. Its input takes uploadDuration.
 func (p *port) submit(device string, uploadDuration time.Duration) *modelJob {
 	p.sentSequences[device]++
-	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
-	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30}
+	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, holders: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
+	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes}
 	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: j}
-	p.jobs[j.RequestDigest] = j
+	p.jobs[j.RequestDigest], j.IsAcked = j, p.isAcked
 	p.relay.Submit(p.now, j.Submission)
 	p.schedule(uploadDuration, func() {
 		j.hasInput = true
+		p.receiveInput(j, record.WorkerID{})
 		p.relay.HandleInput(p.now, j.RequestDigest)
 	})
 	return j
@@ -151,7 +167,10 @@ func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 		}
 	}
 	r := p.relay
-	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent), "the relay keeps state of ended jobs")
+	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent)+len(r.refusals), "the relay keeps state of ended jobs")
+	for _, workers := range r.binder.workers {
+		require.False(p.t, slices.ContainsFunc(workers, func(known workerRecord) bool { return known.bytesInFlight != 0 }), "bytes stay in flight")
+	}
 	for _, j := range p.jobs {
 		if slices.Contains(j.answers, deviceprotocol.AnswerOutcome) {
 			addedLatencies = append(addedLatencies, j.answeredAt-j.submittedAt-runDuration)
@@ -170,25 +189,21 @@ func (p *port) performEffect(effect Effect) {
 		}
 		j := effect.Link.(*modelJob)
 		require.False(p.t, slices.ContainsFunc(j.answers, deviceprotocol.AnswerKind.IsFinal), "an answer follows the final one")
-		require.Equal(p.t, effect.Answer.Kind == deviceprotocol.AnswerOutcome, slices.Contains(j.answers, deviceprotocol.AnswerAck) && effect.Answer.Kind != deviceprotocol.AnswerRefused)
+		if kind := effect.Answer.Kind; kind != deviceprotocol.AnswerRefused {
+			require.Equal(p.t, kind == deviceprotocol.AnswerOutcome || kind == deviceprotocol.AnswerExtension, slices.Contains(j.answers, deviceprotocol.AnswerAck))
+		}
 		j.answers, j.answeredAt = append(j.answers, effect.Answer.Kind), p.now
 	case SendToPeer:
 		p.deliverToPeer(effect.Peer, &effect.Message)
-	case SetReplicas:
-		p.startRuns(p.jobs[effect.RequestDigest], effect.Replicas)
+	case Feed:
+		p.sentInputCount++
+		p.transferInput(p.jobs[effect.RequestDigest], record.WorkerID{}, effect.Replica.Worker, effect.ForwardTo)
 	case SendToSeat:
 		p.deliverToSeat(effect)
 	}
 }
 
 func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMessage) {
-	if message.Kind == relayprotocol.PeerDelayRequest {
-		if delay, isUp := p.siblingDelays[peer.Worker.Index]; isUp {
-			answer := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerDelay, DelayMicroseconds: uint32(delay.Microseconds())}
-			p.schedule(p.getHopDelay(), func() { p.relay.HandleSiblingMessage(p.now, peer.TLSKey, answer) })
-		}
-		return
-	}
 	j, verdict := p.jobs[message.RequestDigest], relayprotocol.Accepted
 	switch message.Kind {
 	case relayprotocol.PeerProof:
@@ -202,32 +217,65 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 	if p.offerCount++; p.getVerdict != nil && !j.acceptedBy[peer.Worker] {
 		verdict = p.getVerdict(peer.Worker, message)
 	}
-	if j.acceptedBy[peer.Worker] = verdict == relayprotocol.Accepted; verdict != 0 {
-		p.schedule(p.getHopDelay(), func() {
-			p.relay.HandlePeerMessage(p.now, peer.TLSKey, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Verdict: verdict})
-		})
+	isNew := !j.acceptedBy[peer.Worker]
+	if j.acceptedBy[peer.Worker] = verdict.IsAcceptance(); verdict == 0 {
+		return
+	}
+	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Verdict: verdict, HasInput: j.holders[peer.Worker]}
+	p.schedule(p.getHopDelay(), func() { p.relay.HandlePeerMessage(p.now, peer.TLSKey, reply) })
+	if isNew && reply.HasInput {
+		p.startRun(j, peer.Worker)
 	}
 }
 
-func (p *port) startRuns(j *modelJob, replicas []record.Endpoint) {
-	for _, runner := range replicas {
-		vote := &payload.Vote{Vote: record.Vote{RequestDigest: j.RequestDigest, Worker: runner.Worker, Output: []byte("output")}, Key: runner.TLSKey}
-		var finishRun func()
-		finishRun = func() {
-			if !j.acceptedBy[runner.Worker] {
-				return
-			} else if !j.hasInput {
-				p.schedule(runDuration, finishRun)
-				return
-			}
-			p.relay.HandlePeerMessage(p.now, runner.TLSKey, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: j.RequestDigest, Vote: vote})
-		}
-		p.schedule(p.forwardingDelay+runDuration+p.getHopDelay(), finishRun)
+func (p *port) getWorkerModel(id record.WorkerID) workerModel {
+	if p.getWorker == nil {
+		return workerModel{}
 	}
+	return p.getWorker(id)
+}
+
+// transferInput lets receiver have the input a hop after sender.
+func (p *port) transferInput(j *modelJob, sender, receiver record.WorkerID, forwardTo []record.WorkerID) {
+	from, to := p.getWorkerModel(sender), p.getWorkerModel(receiver)
+	if !j.acceptedBy[receiver] {
+		return
+	} else if !j.holders[sender] {
+		p.schedule(max(time.Millisecond, (p.now-j.submittedAt)/100), func() { p.transferInput(j, sender, receiver, forwardTo) })
+		return
+	}
+	p.schedule(p.getHopDelay()+from.inputDelay+from.forwardingDelay+to.inputDelay, func() {
+		if p.receiveInput(j, receiver); !to.withholdsReceipts {
+			p.relay.HandleTransfer(p.now, j.RequestDigest, newEndpoint(receiver).TLSKey, true)
+		}
+		for _, next := range forwardTo {
+			p.transferInput(j, receiver, next, nil)
+		}
+	})
+}
+
+func (p *port) receiveInput(j *modelJob, id record.WorkerID) {
+	if !j.holders[id] {
+		j.holders[id] = true
+		p.startRun(j, id)
+	}
+}
+
+func (p *port) startRun(j *modelJob, id record.WorkerID) {
+	if !j.acceptedBy[id] {
+		return
+	}
+	p.runCounts[id.Owner]++
+	vote := &payload.Vote{Vote: record.Vote{RequestDigest: j.RequestDigest, Worker: id, Output: []byte("output")}, Key: newEndpoint(id).TLSKey}
+	p.schedule(runDuration+p.getHopDelay(), func() {
+		if j.acceptedBy[id] && !p.getWorkerModel(id).withholdsVotes {
+			p.relay.HandlePeerMessage(p.now, vote.Key, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: j.RequestDigest, Vote: vote})
+		}
+	})
 }
 
 func (p *port) findJob(id record.JobID) *modelJob {
-	return p.jobs[record.ConsortiumID{}.Hash(&record.Request{JobID: id, Kernel: "k", CostMs: 30})]
+	return p.jobs[record.ConsortiumID{}.Hash(&record.Request{JobID: id, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes})]
 }
 
 func (p *port) deliverToSeat(message SendToSeat) {
@@ -242,7 +290,11 @@ func (p *port) deliverToSeat(message SendToSeat) {
 		}
 		require.Len(p.t, owners, record.VoteQuorum)
 	}
-	if seat.isSilent {
+	if p.observations.Add(message.Observations...); seat.isSilent {
+		return
+	}
+	if message.Watch != nil && len(message.Votes)+len(message.Hedges) == 0 {
+		p.applyDelivery(message)
 		return
 	}
 	seat.lastDeliveryAt = max(seat.lastDeliveryAt, p.now+commitDelay+seat.extraDelay+p.getHopDelay(), p.stalledUntil)
@@ -252,16 +304,55 @@ func (p *port) deliverToSeat(message SendToSeat) {
 func (p *port) applyDelivery(message SendToSeat) {
 	seat := &p.seats[message.Seat]
 	switch {
+	case message.IsCanceled:
+		maps.DeleteFunc(seat.followed, func(_ *modelJob, tag uint32) bool { return tag == message.Tag })
 	case message.Watch != nil:
-		seat.followed[p.findJob(message.Watch.JobID)] = message.Tag
-		p.publishOutcome(p.findJob(message.Watch.JobID))
+		j := p.findJob(message.Watch.Request.JobID)
+		if seat.followed[j] = message.Tag; j.ack != nil && message.Watch.AckHeight == 0 {
+			p.answer(message.Seat, deviceprotocol.Answer{Kind: deviceprotocol.AnswerAck, Tag: message.Tag, Ack: j.ack})
+		}
+		p.publishOutcome(j)
 	case message.Submission != nil:
 		p.applySubmission(message)
 	}
+	for _, hedge := range message.Hedges {
+		j := p.jobs[hedge.RequestDigest]
+		if j.ack != nil && !slices.ContainsFunc(j.loggedWorkers, func(id record.WorkerID) bool { return id.Owner == hedge.Worker.Owner }) {
+			j.loggedWorkers = append(j.loggedWorkers, hedge.Worker)
+			require.LessOrEqual(p.t, len(j.loggedWorkers), record.VoteQuorum+payload.MaxHedgesPerJob)
+			p.publish(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: &record.Proven[*record.Extension]{
+				Record:    &record.Extension{Reason: record.ReasonOverdue, Replicas: []record.Endpoint{newEndpoint(hedge.Worker)}},
+				Inclusion: record.Inclusion{Checkpoint: new(record.SignedCheckpoint), Index: uint32(len(j.loggedWorkers))},
+			}})
+		}
+	}
 	for _, vote := range message.Votes {
-		if j := p.jobs[vote.RequestDigest]; j.ack != nil && !seat.dropsVotes {
+		if j := p.jobs[vote.RequestDigest]; slices.Contains(j.loggedWorkers, vote.Worker) && !seat.dropsVotes {
 			j.voters[vote.Worker.Owner] = true
 			p.publishOutcome(j)
+		}
+	}
+}
+
+// logJob assigns j, and tells the seats that watch it.
+func (p *port) logJob(j *modelJob, entrySeat record.Owner, relay record.WorkerID, replicas []record.WorkerID) {
+	assignment := &record.Assignment{Request: j.Request, EntrySeat: entrySeat, Relay: new(newEndpoint(relay))}
+	for _, id := range replicas {
+		assignment.Replicas = append(assignment.Replicas, newEndpoint(id))
+	}
+	id, checkpoint := j.Request.JobID, &record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: 1}}
+	p.heads[id.Device.Name], j.loggedWorkers = id.Sequence, slices.Clone(replicas)
+	j.ack = &record.Ack{Record: assignment, Inclusion: record.Inclusion{Checkpoint: checkpoint}}
+	p.publish(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerAck, Ack: j.ack})
+}
+
+func (p *port) publish(j *modelJob, answer deviceprotocol.Answer) {
+	for seat := range record.Owner(record.OwnerCount) {
+		if tag, isFollowed := p.seats[seat].followed[j]; isFollowed {
+			answer.Tag = tag
+			if p.answer(seat, answer); answer.Kind.IsFinal() {
+				delete(p.seats[seat].followed, j)
+			}
 		}
 	}
 }
@@ -277,11 +368,7 @@ func (p *port) applySubmission(message SendToSeat) {
 		p.answer(message.Seat, deviceprotocol.Answer{Kind: deviceprotocol.AnswerGap, Tag: message.Tag})
 		return
 	case j.ack == nil:
-		assignment := &record.Assignment{Request: j.Request, EntrySeat: message.Seat, Relay: new(newEndpoint(message.Relay))}
-		for _, id := range message.Submission.Proposal.Replicas {
-			assignment.Replicas = append(assignment.Replicas, newEndpoint(id))
-		}
-		p.heads[id.Device.Name], j.ack = id.Sequence, &record.Ack{Record: assignment, Inclusion: record.Inclusion{Checkpoint: new(record.SignedCheckpoint)}}
+		p.logJob(j, message.Seat, message.Relay, message.Submission.Proposal.Replicas)
 	}
 	seat.followed[j] = message.Tag
 	p.answer(message.Seat, deviceprotocol.Answer{Kind: deviceprotocol.AnswerAck, Tag: message.Tag, Ack: j.ack})
@@ -289,16 +376,15 @@ func (p *port) applySubmission(message SendToSeat) {
 }
 
 func (p *port) publishOutcome(j *modelJob) {
-	for seat := range record.Owner(record.OwnerCount) {
-		if tag, isFollowed := p.seats[seat].followed[j]; isFollowed && len(j.voters) == record.VoteQuorum {
-			delete(p.seats[seat].followed, j)
-			p.answer(seat, deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Tag: tag})
-		}
+	if len(j.voters) >= record.VoteQuorum {
+		p.publish(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome})
 	}
 }
 
 func (p *port) answer(seat record.Owner, answer deviceprotocol.Answer) {
-	p.schedule(time.Millisecond+p.seats[seat].extraDelay, func() { p.relay.HandleAnswer(p.now, seat, &answer) })
+	if !p.seats[seat].isSilent {
+		p.schedule(time.Millisecond+p.seats[seat].extraDelay, func() { p.relay.HandleAnswer(p.now, seat, &answer) })
+	}
 }
 
 func (p *port) countSubmissions() (count int) {

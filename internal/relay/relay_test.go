@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	seedCount = 8
-	jobCount  = 400
+	seedCount       = 8
+	jobCount        = 400
+	largeInputBytes = 100_000
 	// maxTimelyLatency is the added latency of a job that meets no timeout.
-	maxTimelyLatency = commitDelay + voteDelay + 5*time.Millisecond
+	maxTimelyLatency = commitDelay + 10*time.Millisecond
 )
 
 var refusedOnly = []deviceprotocol.AnswerKind{deviceprotocol.AnswerRefused}
@@ -75,7 +76,7 @@ func TestRelayReturnsToItsOwnSeat(t *testing.T) {
 		p.submitSteadily(5 * jobCount)
 		require.Len(t, p.runUntilIdle(), 5*jobCount)
 		require.True(t, p.relay.carriers.seats[0].isActive)
-		require.Greater(t, p.seats[0].submissionCount, 2*jobCount)
+		require.Greater(t, p.seats[0].submissionCount, 4*jobCount)
 	})
 }
 
@@ -169,7 +170,7 @@ func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
 	p := newPort(t, 1)
 	sent, canceled, later := p.submit("a", 0), p.submit("a", time.Minute), p.submit("a", 0)
 	p.schedule(5*time.Millisecond, func() {
-		p.relay.CancelLink(p.now, sent)
+		p.relay.Disconnect(p.now, sent)
 		p.relay.Cancel(p.now, canceled.Subscriber)
 	})
 	p.runUntilIdle()
@@ -183,10 +184,23 @@ func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
 func TestSlowRelayMovesDevicesOnlyToAFarFasterSibling(t *testing.T) {
 	for ownDelay, expected := range map[time.Duration][]uint16{0: nil, 100 * time.Millisecond: {2}} {
 		p := newPort(t, 1)
-		p.forwardingDelay, p.siblingDelays = ownDelay, map[uint16]time.Duration{1: 80 * time.Millisecond, 2: 0}
+		p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) (model workerModel) {
+			if id == (record.WorkerID{}) {
+				model.inputDelay = ownDelay
+			}
+			return model
+		}
+		p.relay.Directory.view.Owners[0].Workers[3].Slots = 0
+		for at := time.Duration(0); at < jobCount*10*time.Millisecond; at += ReportInterval {
+			p.schedule(at, func() {
+				p.relay.HandleObservations(p.now, relayprotocol.Observations{
+					{Worker: record.WorkerID{Index: 1}, RunCount: 10, DelayMicroseconds: 800_000}, {Worker: record.WorkerID{Index: 2}, RunCount: 10},
+				})
+			})
+		}
 		p.submitSteadily(jobCount)
 		require.Len(t, p.runUntilIdle(), jobCount)
-		require.LessOrEqual(t, len(p.moveTargets), int(jobCount*10*time.Millisecond/moveInterval))
+		require.LessOrEqual(t, len(p.moveTargets), int(float64(jobCount*10*time.Millisecond/moveInterval)/minMoveIntervalFraction))
 		require.Equal(t, expected, slices.Compact(p.moveTargets))
 	}
 }
@@ -244,25 +258,6 @@ func TestTwoSeatsCannotMoveTheExpiry(t *testing.T) {
 	}
 }
 
-func TestCreditRefillsOnlyWithLoggedRuns(t *testing.T) {
-	credit := NewCredit(2)
-	request, rival := &record.Request{CostMs: 100}, &record.Request{JobID: record.JobID{Device: record.DeviceID{Owner: 1}}, CostMs: 20_000}
-	for range 20 {
-		require.True(t, credit.Acquire(request))
-	}
-	require.False(t, credit.Acquire(request))
-	require.True(t, credit.Acquire(rival))
-	require.False(t, credit.Acquire(rival))
-
-	unloggedCount := 0
-	for range 100 * earningDivisor {
-		for credit.Earn(request); credit.Acquire(request); {
-			unloggedCount++
-		}
-	}
-	require.Equal(t, 100, unloggedCount)
-}
-
 func TestRepeatedAcksOfACarrierDoNotRaiseTheTimeout(t *testing.T) {
 	p := newPort(t, 1)
 	for index := range p.seats {
@@ -280,20 +275,6 @@ func TestRepeatedAcksOfACarrierDoNotRaiseTheTimeout(t *testing.T) {
 	p.runUntilIdle()
 }
 
-func TestAckIsStaleBeforeItsConfirmationIsForgotten(t *testing.T) {
-	p, credit, digest := newPort(t, 1), NewCredit(1), record.Digest{1}
-	ack := &record.Ack{Inclusion: record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{ClockMs: startTimeMs}}}}
-	require.True(t, p.relay.IsRecentAck(p.now+maxAckAge, ack))
-	require.False(t, p.relay.IsRecentAck(p.now+maxAckAge+time.Millisecond, ack))
-
-	require.True(t, credit.Confirm(0, record.Digest{}))
-	require.True(t, credit.Confirm(confirmationRetention-1, digest))
-	require.False(t, credit.Confirm(confirmationRetention, digest), "in the previous generation")
-	credit.Confirm(2*confirmationRetention, record.Digest{})
-	credit.Confirm(3*confirmationRetention, record.Digest{})
-	require.True(t, credit.Confirm(3*confirmationRetention, digest), "the set grows without bound")
-}
-
 func TestLogTimeMayBeBelowTheRelaysUptime(t *testing.T) {
 	r := newPort(t, 1).relay
 	for seat := range record.Owner(record.OwnerCount) {
@@ -301,4 +282,106 @@ func TestLogTimeMayBeBelowTheRelaysUptime(t *testing.T) {
 	}
 	timeMs, isKnown := r.carriers.estimateLogTimeMs(time.Hour + time.Second)
 	require.Equal(t, []any{uint64(1100), true}, []any{timeMs, isKnown})
+}
+
+func TestRelayLeavesAnOwnSeatThatIsSteadilySlow(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		// No single step exceeds the timeout.
+		for step := range 20 {
+			p.schedule(time.Duration(step)*100*time.Millisecond, func() { p.seats[0].extraDelay += 2 * time.Millisecond })
+		}
+		p.submitSteadily(5 * jobCount)
+		latencies := p.runUntilIdle()
+		require.Less(t, latencies[len(latencies)*9/10], maxTimelyLatency)
+		require.Less(t, p.countSubmissions(), 5*jobCount*11/10)
+	})
+}
+
+func TestRivalCarrierCannotRaiseItsDelayStepByStep(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.seats[0].isSilent = true
+		for step := range 200 {
+			p.schedule(time.Duration(step)*100*time.Millisecond, func() {
+				for _, seat := range []record.Owner{1, 2} {
+					if model := &p.seats[seat]; p.relay.carriers.seats[seat].isActive {
+						model.extraDelay += time.Millisecond / 2
+					} else {
+						model.extraDelay = 0
+					}
+				}
+			})
+		}
+		p.submitSteadily(5 * jobCount)
+		latencies := p.runUntilIdle()
+		require.Less(t, latencies[len(latencies)*99/100], maxTimelyLatency+rivalInterval/100)
+	})
+}
+
+func TestRequestsBehindARefusedOneAreRefusedWithoutOffers(t *testing.T) {
+	p := newPort(t, 1)
+	p.getVerdict = func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict { return relayprotocol.Full }
+	first := p.submit("a", 0)
+	var inFlight, other, repeated *modelJob
+	p.schedule(20*time.Millisecond, func() {
+		offerCount := p.offerCount
+		p.getVerdict, inFlight, other = nil, p.submit("a", 0), p.submit("b", 0)
+		require.LessOrEqual(t, offerCount, maxBusyReplies+maxFailuresPerOwner*record.OwnerCount)
+	})
+	p.schedule(overloadRetryAfterMs*time.Millisecond, func() {
+		p.sentSequences["a"] = 0
+		p.submit("a", 0)
+		repeated = p.submit("a", 0)
+	})
+	require.Len(t, p.runUntilIdle(), 2)
+	for _, j := range []*modelJob{first, inFlight, other} {
+		require.Equal(t, refusedOnly, j.answers)
+	}
+	require.Zero(t, len(inFlight.acceptedBy)+len(other.acceptedBy))
+	require.Equal(t, inFlight.RequestDigest, repeated.RequestDigest)
+}
+
+func TestDisconnectedDeviceResumesOrPassesOverItsJobs(t *testing.T) {
+	for _, isResumed := range []bool{true, false} {
+		p := newPort(t, 1)
+		slow, next := p.submit("a", 20*time.Second), p.submit("a", 0)
+		p.schedule(time.Second, func() {
+			p.relay.Disconnect(p.now, slow)
+			p.relay.Disconnect(p.now, next)
+		})
+		p.schedule(5*time.Second, func() {
+			if isResumed {
+				require.True(t, p.relay.Submit(p.now, slow.Submission))
+			} else {
+				p.heads["a"] = 1 // Another relay has logged it.
+			}
+			require.True(t, p.relay.Submit(p.now, next.Submission))
+		})
+		p.runUntilIdle()
+		require.Contains(t, next.answers, deviceprotocol.AnswerOutcome)
+		require.Equal(t, isResumed, slices.Contains(slow.answers, deviceprotocol.AnswerOutcome))
+		require.Equal(t, isResumed, next.answeredAt > slow.submittedAt+20*time.Second)
+	}
+}
+
+// The other relay is worker 1, which is dead. It has fed one replica.
+func TestRelayFinishesAJobThatAnotherHasLogged(t *testing.T) {
+	for _, isAcked := range []bool{true, false} {
+		p, dead, fed, unfed := newPort(t, 1), record.WorkerID{Index: 1}, record.WorkerID{Owner: 3, Index: 2}, record.WorkerID{Owner: 5, Index: 3}
+		p.inputBytes, p.isAcked = largeInputBytes, isAcked
+		p.getVerdict = func(id record.WorkerID, _ *relayprotocol.PeerMessage) relayprotocol.Verdict {
+			if id == dead {
+				return 0
+			}
+			return relayprotocol.Accepted
+		}
+		j := p.submit("a", time.Millisecond)
+		p.logJob(j, 0, dead, []record.WorkerID{dead, fed, unfed})
+		j.holders[fed] = true
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, 1)
+		require.Less(t, latencies[0], 2*maxTimelyLatency+2*minReplyTimeout)
+		require.True(t, j.voters[fed.Owner] && j.voters[unfed.Owner])
+		require.Len(t, j.loggedWorkers, record.VoteQuorum+1)
+		require.Equal(t, isAcked, p.countSubmissions() == 0)
+	}
 }

@@ -34,45 +34,65 @@ func (r *Relay) updateTimer(j *job) {
 		return
 	}
 	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		for _, dueAt := range [...]time.Duration{j.getReplyDueAt(), j.unbindAt, j.flushAt, j.proofDueAt} {
-			if dueAt != 0 {
-				j.wakeAt = min(j.wakeAt, dueAt)
-			}
+		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.hedgeRetryAt, j.flushAt, j.proofDueAt)
+		for _, open := range j.runs {
+			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
 		}
 	}
 	heap.Fix(&r.timers, j.heapIndex)
 }
 
+// getEarliest ignores the times that are 0.
+func getEarliest(times ...time.Duration) (earliest time.Duration) {
+	for _, at := range times {
+		if earliest == 0 || at != 0 && at < earliest {
+			earliest = at
+		}
+	}
+	return earliest
+}
+
 // GetNextDeadline returns when HandleDeadlines is due, or 0 if it never is.
 func (r *Relay) GetNextDeadline() time.Duration {
 	if len(r.timers) == 0 {
-		return 0
+		return r.delays.reportAt
 	}
-	return r.timers[0].wakeAt
+	return getEarliest(r.timers[0].wakeAt, r.delays.reportAt)
 }
 
 // HandleDeadlines acts on every timeout up to now.
 func (r *Relay) HandleDeadlines(now time.Duration) {
 	r.now = now
 	isDue := func(dueAt time.Duration) bool { return dueAt != 0 && dueAt <= now }
-	for isDue(r.GetNextDeadline()) {
+	for len(r.timers) > 0 && isDue(r.timers[0].wakeAt) {
 		j := r.timers[0]
 		switch {
 		case j.hasEnded:
 			r.removeJob(j)
 		case isDue(j.expiresAt):
-			r.refuseJob(j, "the job timed out at the relay")
-		case isDue(j.unbindAt):
+			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))
+		case isDue(j.getUnbindAt()):
 			r.deferBinding(j)
-		case isDue(j.getReplyDueAt()):
-			r.replaceSilentReplicas(j)
 		case isDue(j.flushAt):
-			r.flushVotes(j)
-		default:
+			r.flushEntries(j)
+		case isDue(j.proofDueAt):
 			r.handleProofTimeout(j)
 		}
-		r.updateTimer(j)
+		r.reviewJob(j)
 	}
+	if isDue(r.delays.reportAt) {
+		r.reportDelays()
+	}
+}
+
+func (j *job) describeTimeout() string {
+	switch {
+	case j.ack != nil:
+		return "no seat has sent the outcome"
+	case j.isSent:
+		return "no seat has logged the request"
+	}
+	return "the input has not arrived"
 }
 
 // delayEstimate derives a timeout from the mean and the mean deviation of a delay, as TCP does (RFC 6298).

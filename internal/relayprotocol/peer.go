@@ -9,9 +9,9 @@ import (
 // PeerKind selects the fields of a PeerMessage.
 type PeerKind uint8
 
-// The first three kinds go from the relay to a replica, the next three back, and the last two between relays of one owner.
+// The first three kinds go from the relay to a replica, and the others back.
 const (
-	// PeerOffer asks for a run. Repeated, it only replaces Replicas, until the input is forwarded.
+	// PeerOffer asks for a run. If the worker has that run already, it only names Replicas and the relay that gets the vote.
 	PeerOffer PeerKind = iota + 1
 	// PeerRelease withdraws an offer.
 	PeerRelease
@@ -22,9 +22,6 @@ const (
 	PeerVote
 	// PeerProofRequest comes from a replica whose own seat has not confirmed the run.
 	PeerProofRequest
-	// PeerDelayRequest asks how slow a relay is, and PeerDelay answers. Neither has a request digest.
-	PeerDelayRequest
-	PeerDelay
 )
 
 // Verdict is a worker's answer to an offer.
@@ -33,11 +30,18 @@ type Verdict uint8
 // The verdicts.
 const (
 	Accepted Verdict = iota + 1
+	// Held is an acceptance without credit. The run starts once the log has named the worker, and it asks for that proof.
+	Held
 	// Busy means that the run would have to wait for a slot.
 	Busy
-	// Declined covers every other cause, such as a lack of credit or of the kernel.
+	// Full means that the queue of the device's owner is too long.
+	Full
+	// Declined covers every other cause, such as a drain or a lack of the kernel.
 	Declined
 )
+
+// IsAcceptance reports whether the worker takes the run.
+func (v Verdict) IsAcceptance() bool { return v == Accepted || v == Held }
 
 // PeerMessage goes directly between a relay and a replica, never through a forwarder.
 type PeerMessage struct {
@@ -47,20 +51,28 @@ type PeerMessage struct {
 	Request  *record.Request
 	Replicas []record.WorkerID
 	MayQueue bool
-	// Ack belongs to PeerProof.
-	Ack *record.Ack
-	// Verdict and RunCount, which includes the runs that wait, belong to PeerReply.
-	Verdict  Verdict
-	RunCount uint32
+	// PeerProof has either Ack or Extension.
+	Ack       *record.Ack
+	Extension *record.Proven[*record.Extension]
+	// These belong to PeerReply. RunCount counts the runs that the offered one could not preempt, and WaitMs is its expected wait.
+	Verdict          Verdict
+	RunCount, WaitMs uint32
+	HasInput         bool
 	// Vote belongs to PeerVote.
 	Vote *payload.Vote
-	// DelayMicroseconds belongs to PeerDelay.
-	DelayMicroseconds uint32
+}
+
+// GetProvenReplicas returns the content of a PeerProof.
+func (m *PeerMessage) GetProvenReplicas() ([]record.Endpoint, *record.Inclusion) {
+	if m.Ack != nil {
+		return m.Ack.Record.Replicas, &m.Ack.Inclusion
+	}
+	return m.Extension.Record.Replicas, &m.Extension.Inclusion
 }
 
 // Code lists the fields.
 func (m *PeerMessage) Code(c *codec.Codec) {
-	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerDelay)
+	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerProofRequest)
 	m.RequestDigest.Code(c)
 	switch m.Kind {
 	case PeerOffer:
@@ -68,15 +80,21 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 		codec.List(c, "replicas", &m.Replicas, record.VoteQuorum, (*record.WorkerID).Code)
 		c.Bool(&m.MayQueue)
 	case PeerProof:
-		codec.Pointer(c, "ack", &m.Ack, func(ack *record.Ack, c *codec.Codec) {
+		codec.Optional(c, "ack", &m.Ack, func(ack *record.Ack, c *codec.Codec) {
 			codec.Pointer(c, "assignment", &ack.Record, (*record.Assignment).Code)
 			(*record.Inclusion).Code(&ack.Inclusion, c)
 		})
+		if m.Ack == nil {
+			codec.Pointer(c, "extension", &m.Extension, func(proven *record.Proven[*record.Extension], c *codec.Codec) {
+				codec.Pointer(c, "record", &proven.Record, (*record.Extension).Code)
+				(*record.Inclusion).Code(&proven.Inclusion, c)
+			})
+		}
 	case PeerReply:
 		codec.Enum(c, "verdict", &m.Verdict, Accepted, Declined)
 		c.Uint32(&m.RunCount)
-	case PeerDelay:
-		c.Uint32(&m.DelayMicroseconds)
+		c.Uint32(&m.WaitMs)
+		c.Bool(&m.HasInput)
 	case PeerVote:
 		codec.Pointer(c, "vote", &m.Vote, (*payload.Vote).Code)
 	}

@@ -48,24 +48,27 @@ const (
 	KindView
 	KindDeviceKeys
 	KindKernels
+	KindObservations
 )
 
 // Delivery is what a relay gives a seat.
 type Delivery struct {
 	// Batch may be nil. Tags has one element for each of its submissions, under which the seat answers.
-	Batch *payload.RelayBatch
-	Tags  []uint32
-	// Watches subscribe to jobs that have their acks.
+	Batch   *payload.RelayBatch
+	Tags    []uint32
 	Watches []Watch
 	Votes   []payload.Vote
 	// CanceledTags end subscriptions.
 	CanceledTags []uint32
+	// Observations go only to the own seat.
+	Observations Observations
 }
 
-// Watch asks for the extensions and the outcome of a job.
+// Watch asks for the proofs of a request that this seat need not propose.
 type Watch struct {
-	Tag       uint32
-	JobID     record.JobID
+	Tag     uint32
+	Request *record.Request
+	// AckHeight is 0 if the relay lacks the ack.
 	AckHeight uint64
 }
 
@@ -78,13 +81,14 @@ func (d *Delivery) Code(c *codec.Codec) {
 	}
 	codec.List(c, "watches", &d.Watches, MaxDeliveryItems, func(watch *Watch, c *codec.Codec) {
 		c.Uint32(&watch.Tag)
-		watch.JobID.Code(c)
+		codec.Pointer(c, "request", &watch.Request, (*record.Request).Code)
 		c.SafeInteger("ack height", &watch.AckHeight)
 	})
 	if payload.CodeVotes(c, &d.Votes); len(d.Votes) > MaxDeliveryItems {
 		c.Failf("delivery has %d votes, the limit is %d", len(d.Votes), MaxDeliveryItems)
 	}
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
+	d.Observations.Code(c)
 }
 
 // GetSubmissions returns those of the batch, if any.
@@ -127,8 +131,8 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 	return codec.Decode(body, value)
 }
 
-// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys or *Kernels. A seat sends the last
-// four only to its own workers.
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations. A seat sends the last
+// five only to its own workers.
 func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
@@ -147,6 +151,8 @@ func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 		message = new(DeviceKeys)
 	case KindKernels:
 		message = new(Kernels)
+	case KindObservations:
+		message = new(Observations)
 	default:
 		return nil, fmt.Errorf("unknown frame kind %d", kind)
 	}

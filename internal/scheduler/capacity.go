@@ -9,6 +9,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// The workers of an owner whose seat is silent count until they have had no vote for votingTimeoutMs.
+const votingTimeoutMs = 1000
+
 // applyStanding updates the derived state, and applies its changes to the open jobs.
 func (s *Scheduler) applyStanding() {
 	wasExcluded := s.isExcluded
@@ -30,7 +33,7 @@ func (s *Scheduler) applyStanding() {
 func (s *Scheduler) updateDerivedState() (hasNewPenalty bool) {
 	var isSilent [record.OwnerCount]bool
 	for index := range s.fleet {
-		isSilent[index] = s.fleet[index].IsSilent
+		isSilent[index] = s.fleet[index].IsSilent && s.clock.nowMs-s.fleet[index].LastVoteMs >= votingTimeoutMs
 	}
 	isForger := s.jobs.disputes.markForgers()
 	for index := range s.standings {

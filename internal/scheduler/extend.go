@@ -128,7 +128,7 @@ func (t *tracker) addMissingRuns(j *job) {
 		added = append(added, *w.Endpoint)
 	}
 	if len(added) > 0 {
-		t.extendJob(j, added)
+		t.extendJob(j, j.shortage, added)
 	}
 	if len(added) >= missingCount && !isBackstop {
 		j.shortage, j.retryMs = 0, neverMs
@@ -213,8 +213,8 @@ func (t *tracker) isHedgeUrgent(j *job) bool {
 }
 
 // extendJob records the runs that were started on added, and tells the job's workers.
-func (t *tracker) extendJob(j *job, added []record.Endpoint) {
-	t.recordExtension(j, j.shortage, added)
+func (t *tracker) extendJob(j *job, reason record.ExtensionReason, added []record.Endpoint) {
+	t.recordExtension(j, reason, added)
 	j.view.forEachWorker(func(id record.WorkerID) {
 		if containsWorker(added, id) {
 			t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id))

@@ -41,7 +41,7 @@ func runRelayBatches(t *testing.T, observe observer) {
 	require.Equal(t, replicas, listWorkers(assignment.Replicas))
 	require.Equal(t, []any{testRelay, record.Owner(carrier), false}, []any{assignment.Relay.Worker, assignment.EntrySeat, assignment.Repaired})
 	require.Equal(t, record.StatusCertified, findOnly[*record.Outcome](t, result.Records).Status)
-	require.EqualValues(t, 3, result.CountedVotes[2][0])
+	require.EqualValues(t, 3, result.CarriedEntries[2][0])
 	require.Zero(t, c.scheduler.GetOpenJobCount())
 
 	// The log keeps the last word on distinct owners.
@@ -114,4 +114,60 @@ func runRelayWithoutSeats(t *testing.T, observe observer) {
 		votes.Votes = append(votes.Votes, c.signVote(replica, result.NewTasks[0].RequestDigest, correctOutput)...)
 	}
 	require.Equal(t, record.StatusCertified, findOnly[*record.Outcome](t, c.apply(carrier, votes).Records).Status)
+
+	// The workers behind a silent seat count toward the capacity while they vote.
+	require.Equal(t, []bool{false, true}, []bool{c.scheduler.IsExcluded(1), c.scheduler.GetStatus().Owners[1].SeatSilent})
+	c.advanceClock(1100)
+	require.True(t, c.scheduler.IsExcluded(1))
+}
+
+func runRelayHedges(t *testing.T, observe observer) {
+	const carrier = 4
+	c, replicas := newCluster(t, 14, 4, observe), listFirstWorkers(1, 2, 3)
+	startJob := func() record.Digest {
+		digest := c.apply(carrier, c.newRelayBatch(carrier, replicas, nil)).NewTasks[0].RequestDigest
+		c.apply(carrier, payload.Payload{Votes: slices.Concat(c.signVote(replicas[0], digest, correctOutput), c.signVote(replicas[1], digest, correctOutput))})
+		return digest
+	}
+	newHedges := func(digest record.Digest, edit func(*payload.RelayBatch), workers ...record.WorkerID) payload.Payload {
+		return c.newRelayBatch(carrier, nil, func(batch *payload.RelayBatch) {
+			batch.Submissions = nil
+			for _, id := range workers {
+				batch.Hedges = append(batch.Hedges, payload.Hedge{RequestDigest: digest, Worker: id})
+			}
+			if edit != nil {
+				edit(batch)
+			}
+		})
+	}
+
+	// The log leaves a late run to the relay, whose hedge counts together with its vote.
+	digest, added := startJob(), record.WorkerID{Owner: 5, Index: 1}
+	require.Empty(t, c.advanceClock(250))
+	entries := newHedges(digest, nil, added)
+	entries.Votes = c.signVote(added, digest, correctOutput)
+	result := c.apply(carrier, entries)
+	extension := findOnly[*record.Extension](t, result.Records)
+	require.Equal(t, []any{record.ReasonOverdue, []record.WorkerID{added}}, []any{extension.Reason, listWorkers(extension.Replicas)})
+	require.Equal(t, record.StatusCertified, findOnly[*record.Outcome](t, result.Records).Status)
+	require.EqualValues(t, 2, result.CarriedEntries[carrier][0])
+	require.Empty(t, c.apply(carrier, newHedges(digest, nil, record.WorkerID{Owner: 6})).Records, "the job has ended")
+
+	// It takes no stale hedge, none of another owner's relay or for an owner with a run, and two at most.
+	digest = startJob()
+	rival := payload.RelayBatch{Relay: replicas[0], Key: getWorkerKey(replicas[0]), ExpiryMs: c.clockMs + 100, Hedges: []payload.Hedge{{RequestDigest: digest, Worker: added}}}
+	require.Empty(t, c.apply(rival.Relay.Owner, payload.Payload{RelayBatches: []payload.RelayBatch{rival}}).Records)
+	require.Empty(t, c.apply(carrier, newHedges(digest, func(batch *payload.RelayBatch) { batch.ExpiryMs = c.clockMs }, added)).Records)
+	require.Empty(t, c.apply(carrier, newHedges(digest, nil, record.WorkerID{Owner: 3, Index: 1}, record.WorkerID{Owner: 5, Index: 9})).Records)
+	require.Len(t, c.apply(carrier, newHedges(digest, nil, listFirstWorkers(4, 5, 6)...)).Records, payload.MaxHedgesPerJob)
+	require.Zero(t, c.scheduler.GetStats().JunkEntries[carrier])
+	c.apply(carrier, payload.Payload{Votes: c.signVote(replicas[2], digest, correctOutput)})
+
+	// Without the relay, the log hedges a run that it scores as missed.
+	digest = startJob()
+	isHedge := func(item record.Record) bool {
+		extension, isExtension := item.(*record.Extension)
+		return isExtension && extension.RequestDigest == digest && extension.Reason == record.ReasonOverdue
+	}
+	require.True(t, slices.ContainsFunc(c.advanceClock(1000), isHedge))
 }

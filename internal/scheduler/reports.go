@@ -83,7 +83,7 @@ func (s *Scheduler) applyVotes(block *blockState) {
 	hasRelayBatches := slices.ContainsFunc(s.blocks, func(other blockState) bool { return len(other.entries.RelayBatches) > 0 })
 	for index := range votes {
 		next := proposedVote{block.Author, &votes[index], &counted[index]}
-		if hasRelayBatches && s.jobs.table.byDigest[next.RequestDigest] == nil {
+		if j := s.jobs.table.byDigest[next.RequestDigest]; hasRelayBatches && (j == nil || j.isUnassigned(next.Worker.Owner)) {
 			s.postponedVotes = append(s.postponedVotes, next)
 		} else {
 			s.applyVote(next)
@@ -98,7 +98,7 @@ type proposedVote struct {
 	counted *record.CountedVote
 }
 
-// countPostponedVotes follows the submissions, so that a job whose runs end before its batch is ordered takes one commit.
+// countPostponedVotes follows the submissions, so that a run that ends before its batch is ordered takes one commit.
 func (s *Scheduler) countPostponedVotes() {
 	for _, vote := range s.postponedVotes {
 		s.applyVote(vote)
@@ -126,7 +126,8 @@ func (s *Scheduler) applyVote(vote proposedVote) {
 		vote.counted.Output = vote.Output
 	}
 	s.output.emitRecord(vote.counted)
-	s.output.CountedVotes[vote.author][j.DeviceOwner]++
+	s.output.CarriedEntries[vote.author][j.DeviceOwner]++
+	s.fleet[vote.Worker.Owner].LastVoteMs = s.clock.nowMs
 	s.jobs.countVote(j, &vote.Vote.Vote)
 }
 

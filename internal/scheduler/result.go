@@ -47,8 +47,8 @@ type Result struct {
 	Skips []Skip
 	// Deferrals hold the entries that were over their author's budget.
 	Deferrals []Deferral
-	// CountedVotes is indexed by the seat that proposed the votes, and then by the owner of their jobs' devices.
-	CountedVotes [record.OwnerCount][record.OwnerCount]uint32
+	// CarriedEntries counts the votes and hedges that took effect, by the seat that proposed them, and then by the owner of their jobs' devices.
+	CarriedEntries [record.OwnerCount][record.OwnerCount]uint32
 	// Contradictions are rate-limited for each accused owner.
 	Contradictions []Contradiction
 }

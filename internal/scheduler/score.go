@@ -30,7 +30,7 @@ func (t *tracker) scoreMiss(j *job, r *run) {
 		t.scoreLostTime(j, r) // It is probably still queued behind its owner's other runs.
 		return
 	}
-	if j.KernelDigest == nil && j.hasVote() {
+	if j.KernelDigest == nil && j.hasVote() && !t.fleet[owner].IsSilent {
 		t.accounts.Owners[owner].Delivery.CountMiss(j.DeviceOwner, j.CostMs)
 	}
 	if !t.precedesReturn(r) {
@@ -52,7 +52,9 @@ func (t *tracker) scoreLostTime(j *job, r *run) {
 func (t *tracker) markOverdue(j *job, r *run) {
 	t.updateRun(j, r, r.isLoad, scoreOverdue)
 	r.outlivesJob = true
-	t.stopAwaiting(j, r, record.ReasonOverdue)
+	if !r.isAccepted { // Its relay hedges it. If that has failed too, the log does so at the miss.
+		t.stopAwaiting(j, r, record.ReasonOverdue)
+	}
 	if r.waitMs == 0 && j.KernelDigest == nil && !t.precedesReturn(r) { // Otherwise its start or its cost is only an estimate.
 		r.worker.CountLateRun(j.DeviceOwner)
 	}

@@ -32,6 +32,8 @@ const (
 	excessVersion = 32
 	// floodTimeVersion is the first with the duration of that demand.
 	floodTimeVersion = 33
+	// lastVoteVersion is the first with the time of each owner's last vote.
+	lastVoteVersion = 37
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -95,6 +97,9 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	if version >= releasesVersion {
 		s.releases.code(c)
 		s.jobs.codeOutputAccounts(c)
+	}
+	for index := 0; index < len(s.fleet) && version >= lastVoteVersion; index++ {
+		c.Int64(&s.fleet[index].LastVoteMs)
 	}
 }
 

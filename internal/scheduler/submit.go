@@ -12,7 +12,7 @@ import (
 func (s *Scheduler) applySubmissions(block *blockState) {
 	entries := block.entries
 	count := entries.CountSubmissions()
-	if count == 0 {
+	if count+len(entries.RelayBatches) == 0 {
 		return
 	}
 	if !s.GetBudget(block.Author).Requests {
@@ -23,7 +23,7 @@ func (s *Scheduler) applySubmissions(block *blockState) {
 	requests := &s.authors[block.Author].budget.Requests
 	requests.ChargeUnits(budget.SignatureUnits + count + len(entries.RelayBatches))
 	if !block.Payload.VerifySubmissions() {
-		s.chargeJunk(block.Author, requests, count)
+		s.chargeJunk(block.Author, requests, max(count, 1))
 		return
 	}
 	digests := block.Payload.GetRequestDigests()
@@ -50,6 +50,14 @@ func (s *Scheduler) applyRelayBatch(carrier record.Owner, batch *payload.RelayBa
 			skip = s.applySubmission(carrier, submission, digests[index], relay)
 		}
 		s.reportSkip(carrier, submission, digests[index], skip)
+	}
+	for _, hedge := range batch.Hedges {
+		if isCurrent && s.jobs.addHedge(batch.Relay.Owner, hedge) {
+			s.authors[carrier].budget.Requests.ChargeUnits(1)
+			s.output.CarriedEntries[carrier][batch.Relay.Owner]++
+		} else {
+			s.authors[carrier].budget.Requests.ChargeUnits(1 + budget.IgnoredEntryUnits)
+		}
 	}
 }
 

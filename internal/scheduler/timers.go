@@ -178,6 +178,7 @@ func (t *tracker) checkRun(j *job, r *run, timerMs int64) {
 	}
 	if r.score == scoreOverdue && t.getScoreTimerMs(j, r) <= timerMs {
 		t.scoreMiss(j, r)
+		t.stopAwaiting(j, r, record.ReasonOverdue)
 	}
 	if t.getAwaitTimerMs(j, r) <= timerMs {
 		t.stopAwaiting(j, r, record.ReasonOverdue)

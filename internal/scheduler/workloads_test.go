@@ -21,6 +21,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"late-forgery":        runLateForgery,
 	"straggling-relay":    runStragglingRelay,
 	"relay-batches":       runRelayBatches,
+	"relay-hedges":        runRelayHedges,
 	"relay-without-seats": runRelayWithoutSeats,
 	"attacks":             runAttacks,
 	"flood":               runFlood,

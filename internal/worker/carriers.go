@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	carrierDialBurst    = 8
 	// maxQueuedDeliveryBytes closes the connection to a seat that does not read.
 	maxQueuedDeliveryBytes = 4<<20 + budget.OutputCapacityBytes
+	// maxDeliveryOutputBytes leaves room in a frame for the largest outputs of one more job.
+	maxDeliveryOutputBytes = 256 << 10
 )
 
 // carrierLink is the queue of the connection to one seat. It is guarded by worker.mutex.
@@ -128,13 +131,25 @@ func (w *worker) sendDeliveries(conn *transport.Conn, seat record.Owner, wake <-
 		w.carriers[seat].queue = nil
 		w.mutex.Unlock()
 		for len(queue) > 0 {
-			count := min(len(queue), relayprotocol.MaxDeliveryItems/record.VoteQuorum)
+			count := countDeliverable(queue)
 			if relayprotocol.SendDelivery(conn, w.buildDelivery(seat, queue[:count])) != nil {
 				_ = conn.Close()
 			}
 			queue = queue[count:]
 		}
 	}
+}
+
+// countDeliverable returns how many of messages fit one delivery. One message has at most a vote of each owner.
+func countDeliverable(messages []relay.SendToSeat) (count int) {
+	itemCount, outputBytes := 0, 0
+	for ; count < len(messages) && itemCount <= relayprotocol.MaxDeliveryItems-record.OwnerCount && outputBytes < maxDeliveryOutputBytes; count++ {
+		itemCount += max(len(messages[count].Votes), len(messages[count].Hedges), 1)
+		for _, vote := range messages[count].Votes {
+			outputBytes += len(vote.Output)
+		}
+	}
+	return count
 }
 
 func (w *worker) buildDelivery(seat record.Owner, messages []relay.SendToSeat) *relayprotocol.Delivery {
@@ -145,12 +160,21 @@ func (w *worker) buildDelivery(seat record.Owner, messages []relay.SendToSeat) *
 			delivery.CanceledTags = append(delivery.CanceledTags, message.Tag)
 		case message.Watch != nil:
 			delivery.Watches = append(delivery.Watches, *message.Watch)
-		case message.Submission != nil:
+		}
+		if message.Submission != nil || message.Watch != nil { // A seat applies the cancellations last.
+			delivery.CanceledTags = slices.DeleteFunc(delivery.CanceledTags, func(tag uint32) bool { return tag == message.Tag })
+		}
+		if message.Submission != nil || len(message.Hedges) > 0 {
 			if delivery.Batch == nil {
 				delivery.Batch = &payload.RelayBatch{Relay: message.Relay, Key: w.publicKey, ExpiryMs: message.ExpiryMs}
 			}
-			delivery.Batch.ExpiryMs = min(delivery.Batch.ExpiryMs, message.ExpiryMs)
+			delivery.Batch.ExpiryMs, delivery.Batch.Hedges = min(delivery.Batch.ExpiryMs, message.ExpiryMs), append(delivery.Batch.Hedges, message.Hedges...)
+		}
+		if message.Submission != nil {
 			delivery.Batch.Submissions, delivery.Tags = append(delivery.Batch.Submissions, *message.Submission), append(delivery.Tags, message.Tag)
+		}
+		if message.Observations != nil {
+			delivery.Observations = message.Observations // Of several, the older ones are stale.
 		}
 		delivery.Votes = append(delivery.Votes, message.Votes...)
 	}
@@ -221,6 +245,8 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 		w.relay.Directory.SetView(now, message)
 	case *relayprotocol.Kernels:
 		w.applyKernelsLocked(message)
+	case *relayprotocol.Observations:
+		w.relay.HandleObservations(now, *message)
 	case *relayprotocol.DeviceKeys:
 		w.relay.SetDeviceKeys(now, *message)
 	}

@@ -3,6 +3,7 @@ package worker_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,19 +46,35 @@ func startFleetWithLiar(t *testing.T, liarIndex, inputBytes int, filter inputFil
 	return fleet, j.assignTo(fleet...)
 }
 
+// submitThroughLiars has a relay and two replicas, either of which would forward through filter. The device has sent a third of the input.
+func submitThroughLiars(t *testing.T, filter inputFilter) (fleet []*member, j *job, d *device, receiver *member) {
+	j, d = newJob(0, streamedBytes, nil), newDevice(t)
+	fleet = startFleet(t, 3, func(index int, m *member) {
+		if j.Replicas = append(j.Replicas, m.Endpoint); index > 0 {
+			m.Options.WrapSender = func(inner worker.Sender) worker.Sender { return &filteringSender{inner, filter(j.input)} }
+		}
+	})
+	j.Relay = &fleet[0].Endpoint
+	d.submitPaused(t, j, fleet[0])
+	workertest.WaitUntil(t, "a replica forwards", func() bool { return fleet[1].GetStats().Pushes+fleet[2].GetStats().Pushes > 0 })
+	j.listAt(fleet...)
+	return fleet, j, d, fleet[1+fleet[1].GetStats().Pushes]
+}
+
 func TestRelayFeedsOnlyTheForwarder(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		for _, firstReplica := range []int{0, 1} {
-			fleet, d := startFleet(t, firstReplica+3), newDevice(t)
-			j := newJob(0, streamedBytes, fleet[0], fleet[firstReplica:]...).assignTo(fleet...)
-			result := d.startPausedUpload(j.newUpload(fleet[0]))
-			for _, m := range fleet {
-				workertest.WaitUntil(t, "worker has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
+			d := newDevice(t)
+			fleet := startFleet(t, firstReplica+3, func(index int, m *member) { m.isListedAsDown = index < firstReplica })
+			j := newJob(0, streamedBytes, fleet[0], fleet[firstReplica:]...)
+			d.submitPaused(t, j, fleet[0], fleet...)
+			pushCount := 0
+			for _, m := range fleet[1:] {
+				pushCount = max(pushCount, int(m.GetStats().Pushes))
 			}
-			require.EqualValues(t, 1, fleet[0].GetStats().Pushes)
-			require.EqualValues(t, len(fleet)-2, fleet[1].GetStats().Pushes)
+			require.Equal(t, []int{1, len(fleet) - 2}, []int{int(fleet[0].GetStats().Pushes), pushCount})
+			j.listAt(fleet...)
 			d.Resume()
-			require.NoError(t, <-result)
 			j.requireOutputs(fleet[firstReplica:]...)
 		}
 	})
@@ -72,13 +89,13 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 		"corrupt half":        func(input []byte) []byte { return corruptInput(input[:len(input)/2]) },
 	} {
 		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
-			fleet, j := startFleetWithLiar(t, 1, streamedBytes, filter)
-			newDevice(t).requireUpload(j, fleet[0])
+			fleet, j, d, receiver := submitThroughLiars(t, filter)
+			d.Resume()
 			j.requireOutputs(fleet...)
-			require.EqualValues(t, 1, fleet[0].GetStats().ChainFailures)
+			require.EqualValues(t, 1, fleet[0].GetStats().Relay.Bypasses)
 			for _, report := range fleet[0].listReports(j, seatlink.ReportInput) {
 				if report.InputState == payload.InputLateAtReplica {
-					require.EqualValues(t, 2, report.Replica)
+					require.Equal(t, receiver.Endpoint.Worker.Owner, report.Replica)
 					return
 				}
 			}
@@ -90,27 +107,34 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 func TestBypassResumesAfterTheForwardedPrefix(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		const prefixBytes = 2 << 20
-		fleet, j := startFleetWithLiar(t, 1, streamedBytes, func(input []byte) []byte { return input[:prefixBytes] })
-		d := newDevice(t)
-		d.startPausedUpload(j.newUpload(fleet[0]))
-		workertest.WaitUntil(t, "prefix has arrived", func() bool { return fleet[2].GetStats().InputBytesReceived == prefixBytes })
+		fleet, j, d, receiver := submitThroughLiars(t, func(input []byte) []byte { return input[:prefixBytes] })
+		workertest.WaitUntil(t, "prefix has arrived", func() bool { return receiver.GetStats().InputBytesReceived == prefixBytes })
 		d.Resume()
 		j.requireOutputs(fleet...)
-		require.Less(t, fleet[2].GetStats().InputBytesReceived, uint64(streamedBytes+prefixBytes/4))
+		require.Less(t, receiver.GetStats().InputBytesReceived, uint64(streamedBytes+prefixBytes/4))
 	})
 }
 
 func TestOnlyTheRelayCanMakeAReplicaForward(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet := startFleet(t, 4)
-		j := newJob(0, streamedBytes, fleet[0], fleet[:3]...).assignTo(fleet[1])
-		for _, test := range []struct{ sender, target, expectedPushes int }{{2, 0, 0}, {0, 3, 0}, {0, 2, 1}} {
-			result := make(chan error, 1)
-			push := upload.Push{Peer: &fleet[1].Endpoint, RequestDigest: j.RequestDigest, Input: upload.WrapBuffer(j.input), ForwardTo: []record.WorkerID{fleet[test.target].Endpoint.Worker}}
-			newPeer(t, fleet[test.sender].Config.Key).StartPush(push, func(err error) { result <- err })
+		time.Sleep(time.Second) // The directories arrive.
+		sendInput := func(j *job, sender int, targets ...*member) (pushCount uint64) {
+			result, earlierCount := make(chan error, 1), fleet[1].GetStats().Pushes
+			push := upload.Push{Peer: &fleet[1].Endpoint, RequestDigest: j.RequestDigest, Input: upload.WrapBuffer(j.input)}
+			for _, target := range targets {
+				push.ForwardTo = append(push.ForwardTo, target.Endpoint.Worker)
+			}
+			newPeer(t, fleet[sender].Config.Key).StartPush(push, func(err error) { result <- err })
 			require.NoError(t, <-result)
-			require.EqualValues(t, test.expectedPushes, fleet[1].GetStats().Pushes, "%+v", test)
+			return fleet[1].GetStats().Pushes - earlierCount
 		}
+		assignJob := func() *job { return newJob(0, streamedBytes, fleet[0], fleet[:3]...).assignTo(fleet[1]) }
+		require.Zero(t, sendInput(assignJob(), 2, fleet[0]), "from another replica")
+		require.EqualValues(t, 2, sendInput(assignJob(), 0, fleet[0], fleet[2], fleet[3]), "two copies at most")
+		j := assignJob()
+		require.EqualValues(t, 1, sendInput(j, 0, fleet[2]))
+		require.Zero(t, sendInput(j, 0, fleet[3]), "a new list without the bytes")
 	})
 }
 

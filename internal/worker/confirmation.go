@@ -20,7 +20,7 @@ func (w *worker) applyConfirmationsLocked(confirmations []seatlink.Confirmation)
 			continue
 		}
 		message := t.Task
-		message.Class, message.Assigned = confirmation.Class, true
+		message.Class, message.Assigned, message.Runs = confirmation.Class, true, slices.Contains(confirmation.Replicas[:], w.getWorkerID(t))
 		w.listTaskLocked(&message, false)
 	}
 	for chunk := range slices.Chunk(missing, seatlink.MaxRequestedTasks) {
@@ -35,7 +35,7 @@ func (t *task) hasWorkersOf(confirmation *seatlink.Confirmation) bool {
 
 // confirmOfferedRunLocked returns the credit of t, which may be nil, since its job may end before the seat sends the task.
 func (w *worker) confirmOfferedRunLocked(t *task, confirmation *seatlink.Confirmation) {
-	if t != nil && t.Runs && slices.Contains(confirmation.Replicas[:], w.getWorkerID(t)) {
-		w.confirmRunLocked(t)
+	if t != nil && slices.Contains(confirmation.Replicas[:], w.getWorkerID(t)) {
+		w.replica.HandleConfirmation(w.getRelayTime(), t.RequestDigest)
 	}
 }

@@ -85,20 +85,22 @@ func (d *deviceChannel) authorizeSubmission(submission *relay.Submission, author
 
 func (w *worker) submitLocked(channel *upload.Channel, submission relay.Submission) {
 	now, digest := w.getRelayTime(), submission.RequestDigest
-	t := w.tasks[digest]
-	switch {
-	case w.draining || !w.isRunnable(&submission.Request) || (t != nil) != w.relay.HasJob(digest):
+	if w.draining || !w.isRunnable(&submission.Request) {
 		sendDenial(channel, submission.Subscriber.Tag, deviceprotocol.AnswerUnknown)
-	case t != nil:
-		if w.relay.Submit(now, submission) && t.offered != nil {
-			t.offered.channel = channel
-		}
-	default:
-		if w.relay.SetOwnLoad(now, w.slots.GetRunCount()); w.relay.Submit(now, submission) {
-			w.recorder.Record(digest, jobtrace.Admitted)
-			w.Counters.relayedJobs.Add(1)
-			w.addOfferedTaskLocked(&submission.Request, digest, w.relay.Directory.GetSelf()).offered.channel = channel
-		}
+		return
+	}
+	isNew := !w.relay.HasJob(digest)
+	if w.relay.SetOwnLoad(now, w.replica.CountRuns()); !w.relay.Submit(now, submission) {
+		return
+	}
+	t := w.openOfferedTaskLocked(&submission.Request, digest, w.relay.Directory.GetSelf())
+	t.channel, t.keptUntil = channel, 0
+	if delete(w.evictable, t); isNew {
+		w.recorder.Record(digest, jobtrace.Admitted)
+		w.Counters.relayedJobs.Add(1)
+	}
+	if t.input != nil {
+		w.relay.HandleInput(now, digest)
 	}
 }
 
@@ -108,7 +110,7 @@ func (d *deviceChannel) HandleClose(error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(d.authorizedKeys) > 0 {
-		w.relay.CancelLink(w.getRelayTime(), d.channel)
+		w.relay.Disconnect(w.getRelayTime(), d.channel)
 		w.performRelayEffectsLocked()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -47,6 +48,11 @@ type member struct {
 	tb testing.TB
 	// onReport, if not nil, takes the place of reports.
 	onReport func(*seatlink.Report)
+	// fleet is complete once fleetStarted is closed.
+	fleet        []*member
+	fleetStarted chan struct{}
+	// isListedAsDown keeps relays from offering it a run.
+	isListedAsDown bool
 
 	mutex       sync.Mutex
 	conn        *transport.Conn // Guarded by mutex, like the fields below.
@@ -60,11 +66,12 @@ type member struct {
 
 // startFleet starts one worker each for the first count owners, after applying edits to them.
 func startFleet(tb testing.TB, count int, edits ...func(index int, m *member)) []*member {
-	fleet := make([]*member, count)
+	fleet, fleetStarted := make([]*member, count), make(chan struct{})
 	for index := range fleet {
-		m := &member{tb: tb, tasks: make(map[record.Digest]seatlink.Task)}
+		m := &member{tb: tb, fleet: fleet, fleetStarted: fleetStarted, tasks: make(map[record.Digest]seatlink.Task)}
 		server := transport.NewServer(consortium.TLSKeys[index])
 		server.Handle(seatlink.Protocol, m.serveWorker)
+		server.Handle(relayprotocol.SeatProtocol, m.serveCarrier)
 		m.Worker = workertest.NewWorker(tb, consortium.Manifest, record.WorkerID{Owner: record.Owner(index)}, workertest.Serve(tb, server))
 		for _, edit := range edits {
 			edit(index, m)
@@ -72,6 +79,7 @@ func startFleet(tb testing.TB, count int, edits ...func(index int, m *member)) [
 		m.Start(tb)
 		fleet[index] = m
 	}
+	close(fleetStarted)
 	for _, m := range fleet {
 		m.waitUntilReady()
 	}

@@ -3,36 +3,27 @@ package worker
 import (
 	"errors"
 	"slices"
-	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // forwarding is the state of a task's transfers to other workers.
 type forwarding struct {
+	// feeds are what the worker's own relay.Relay, or the job's relay elsewhere, has asked for.
+	feeds  []relay.Feed
 	pushes []*push
 	// noForward is whether the device uploads to the replicas itself.
 	noForward bool
-	// forwardTo lists the replicas that the relay has asked this worker to feed.
-	forwardTo []record.WorkerID
-	// storedAt is when the input was verified.
-	storedAt time.Time
-	// deferredUntil is zero unless the relay delays the input of an added replica.
-	deferredUntil time.Time
-	// chainTimer, at a relay, ends the wait for the receipts.
-	chainTimer *time.Timer
 }
 
-// push is the way of a task's input to one replica.
+// push is the transfer of a task's input to one replica.
 type push struct {
 	replica record.Endpoint
-	// source is nil unless the input is on its way.
-	source *upload.Buffer
-	// While it is, either this worker's transfer carries it, or the replica of forwarder does.
-	transfer  *upload.Transfer
-	forwarder *push
-	startedAt time.Time
+	// source and transfer are nil unless the input is on its way.
+	source   *upload.Buffer
+	transfer *upload.Transfer
 	// sentCount counts this worker's transfers.
 	sentCount int
 	// isDelivered is whether the replica has confirmed the input, or was sent an inline one.
@@ -44,14 +35,6 @@ func (t *task) findPush(key record.PublicKey) *push {
 		return t.pushes[index]
 	}
 	return nil
-}
-
-// getLag returns for how long this worker has had the input that p carries, or 0.
-func (t *task) getLag(p *push) time.Duration {
-	if t.input == nil {
-		return 0
-	}
-	return min(time.Since(t.storedAt), time.Since(p.startedAt))
 }
 
 func (t *task) addPush(replica record.Endpoint) *push {
@@ -75,73 +58,63 @@ func (t *task) findSource() (source *upload.Buffer, noForward bool) {
 // isAddedReplica reports whether the replica at index is beyond the three that every assignment has.
 func isAddedReplica(index int) bool { return index >= record.VoteQuorum }
 
-func (t *task) isDueFromRelay(replicaIndex int, noForward bool) bool {
-	if isAddedReplica(replicaIndex) {
-		return t.deferredUntil.IsZero()
-	}
-	return !noForward
-}
-
-// deferAddedReplicasLocked follows an extension. While all links queue, the late replica is probably only waiting
-// in such a queue, and a further transfer would make more replicas late.
-func (w *worker) deferAddedReplicasLocked(t *task) {
-	const queueingTimeout = 100 * time.Millisecond
-	if delay := w.chains.ComputeTimeout(t.getInputBytes()) - queueingTimeout; delay > 0 && t.isRelay(w.publicKey) && t.deferredUntil.IsZero() {
-		t.deferredUntil = time.Now().Add(delay)
-	}
-}
-
-func (w *worker) feedDeferredReplicasLocked(t *task) {
-	if !t.deferredUntil.IsZero() && time.Now().After(t.deferredUntil) {
-		t.deferredUntil = time.Time{}
-		w.forwardInputLocked(t)
-	}
-}
-
-// forwardInputLocked sends t's input, as it arrives, toward each replica that this worker has yet to feed.
+// forwardInputLocked sends t's input, as it arrives, toward each replica that this worker has yet to feed. For a job that came
+// through a seat, the relay feeds every replica itself.
 func (w *worker) forwardInputLocked(t *task) {
 	source, noForward := t.findSource()
 	if source == nil || t.ended {
 		return
 	}
-	isRelay, earlierCount := t.isRelay(w.publicKey), len(t.pushes)
-	for index, replica := range t.Replicas {
-		isTarget := isRelay && t.isDueFromRelay(index, noForward) || slices.Contains(t.forwardTo, replica.Worker)
-		if isTarget && replica.TLSKey != w.publicKey && t.findPush(replica.TLSKey) == nil {
-			t.addPush(replica)
+	for _, feed := range t.feeds {
+		message := upload.Push{Input: source, Mode: upload.StartOnCredit, ForwardTo: feed.ForwardTo}
+		if feed.IsBypass {
+			message.Mode = upload.StartAtOffset
+		}
+		if t.findPush(feed.Replica.TLSKey) == nil {
+			w.startPushLocked(t, t.addPush(feed.Replica), message)
 		}
 	}
-	// A replica that comes later replaces a late one, so it does not wait for a forwarder.
-	if isRelay && earlierCount == 0 && !source.IsInline() && w.startChainLocked(t, source) {
+	for index := 0; index < len(t.Replicas) && t.isRelay(w.publicKey) && t.channel == nil; index++ {
+		if replica := t.Replicas[index]; (!noForward || isAddedReplica(index)) && replica.TLSKey != w.publicKey && t.findPush(replica.TLSKey) == nil {
+			w.startPushLocked(t, t.addPush(replica), upload.Push{Input: source, Mode: upload.StartOnCredit})
+		}
+	}
+}
+
+// startFeedLocked keeps a transfer that the replica has already pulled.
+func (w *worker) startFeedLocked(t *task, feed relay.Feed) {
+	if t == nil {
 		return
 	}
-	for _, p := range t.pushes[earlierCount:] {
-		w.startPushLocked(t, p, upload.Push{Input: source, Mode: upload.StartOnCredit})
+	if p := t.findPush(feed.Replica.TLSKey); p == nil || p.source == nil {
+		w.stopFeedLocked(t, feed.Replica.TLSKey)
 	}
+	if t.feeds = append(t.feeds, feed); feed.IsBypass {
+		w.reportLateReplicaLocked(t, feed.Replica.Worker.Owner)
+	}
+	w.forwardInputLocked(t)
 }
 
-// startChainLocked feeds one replica, and asks it to feed the others. It reports whether it found a forwarder.
-func (w *worker) startChainLocked(t *task, source *upload.Buffer) bool {
-	owners := make([]record.Owner, len(t.pushes))
-	for index, p := range t.pushes {
-		owners[index] = p.replica.Worker.Owner
+func (w *worker) stopFeedLocked(t *task, key record.PublicKey) {
+	t.feeds = slices.DeleteFunc(t.feeds, func(feed relay.Feed) bool { return feed.Replica.TLSKey == key })
+	t.deletePushes(func(p *push) bool { return p.replica.TLSKey == key })
+}
+
+// setForwardTargetsLocked takes the list in a transfer from the job's relay. It counts only before the input, and for a run
+// within its owner's credit, so that a relay causes at most two copies of what it sends.
+func (w *worker) setForwardTargetsLocked(t *task, targets []record.WorkerID) {
+	if t.input != nil || !t.Runs || t.channel != nil {
+		return
 	}
-	index := w.chains.SelectForwarder(w.config.Owner, owners, time.Now())
-	if index < 0 || len(owners) > record.VoteQuorum {
-		return false
-	}
-	forwarder, message := t.pushes[index], upload.Push{Input: source, Mode: upload.StartOnCredit}
-	for _, p := range t.pushes {
-		if p != forwarder {
-			p.source, p.forwarder = source, forwarder
-			message.ForwardTo = append(message.ForwardTo, p.replica.Worker)
+	t.feeds = nil
+	for _, id := range targets[:min(len(targets), record.VoteQuorum-1)] {
+		if target := w.relay.Directory.FindWorker(id); target != nil && target.TLSKey != w.publicKey {
+			t.feeds = append(t.feeds, relay.Feed{Replica: *target})
 		}
 	}
-	w.startPushLocked(t, forwarder, message)
-	return true
 }
 
-// startPushLocked addresses message to the replica of p, and sends it.
+// startPushLocked addresses message to the replica of p, and sends it. A failed push is not repeated: the relay replaces the run, or the replica pulls.
 func (w *worker) startPushLocked(t *task, p *push, message upload.Push) {
 	message.Peer, message.RequestDigest = &p.replica, t.RequestDigest
 	w.Counters.pushes.Add(1)
@@ -154,105 +127,43 @@ func (w *worker) startPushLocked(t *task, p *push, message upload.Push) {
 		case message.Mode == upload.StartAtOffset && errors.Is(err, upload.ErrMismatch):
 			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartOnCredit}) // The forwarder's prefix was wrong.
 		default:
-			// Any other failed push is not repeated: a replica that still needs the input pulls.
-			w.endPushLocked(t, p, err)
-			if err != nil {
-				w.bypassForwarderLocked(t)
-			}
+			p.end(err == nil)
+			w.relay.HandleTransfer(w.getRelayTime(), t.RequestDigest, p.replica.TLSKey, err == nil)
+			w.performRelayEffectsLocked()
 		}
 	})
 	p.sentCount++
-	if p.transfer, p.forwarder, p.source, p.startedAt = transfer, nil, nil, time.Now(); transfer != nil {
+	if p.transfer, p.source, p.isDelivered = transfer, nil, transfer == nil; transfer != nil {
 		p.source = message.Input
 	}
-	p.isDelivered = transfer == nil
 }
 
-// endPushLocked notes that the input is no longer on its way to the replica of p, which has it if err is nil.
-func (w *worker) endPushLocked(t *task, p *push, err error) {
-	hasFailed := errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled)
-	if p.source != nil && p.transfer != nil && t.isRelay(w.publicKey) && (err == nil || !hasFailed && t.ended && t.input != nil) {
-		w.chains.RecordLag(p.replica.Worker.Owner, t.getInputBytes(), t.getLag(p))
-	}
+func (p *push) end(isDelivered bool) {
 	if p.transfer != nil {
 		p.transfer.Cancel()
 	}
-	p.source, p.transfer, p.forwarder, p.isDelivered = nil, nil, nil, err == nil
+	p.source, p.transfer, p.isDelivered = nil, nil, isDelivered
 }
 
 // cancelPushesLocked forgets the unfinished pushes of source.
 func (w *worker) cancelPushesLocked(t *task, source *upload.Buffer) {
-	w.deletePushesLocked(t, func(p *push) bool { return p.source == source })
-	if t.chainTimer != nil && source == t.input {
-		t.chainTimer.Stop()
-	}
+	t.deletePushes(func(p *push) bool { return p.source == source })
 }
 
-func (w *worker) deletePushesLocked(t *task, shouldDelete func(*push) bool) {
+func (t *task) deletePushes(shouldDelete func(*push) bool) {
 	t.pushes = slices.DeleteFunc(t.pushes, func(p *push) bool {
 		isDeleted := shouldDelete(p)
 		if isDeleted {
-			w.endPushLocked(t, p, upload.ErrUnknownJob)
+			p.end(false)
 		}
 		return isDeleted
 	})
-}
-
-// dropStalePushesLocked follows a change of the replicas that a relay had bound.
-func (w *worker) dropStalePushesLocked(t *task) {
-	isStale := func(p *push) bool { return p != nil && !slices.Contains(t.Replicas, p.replica) }
-	w.deletePushesLocked(t, isStale)
-	for _, p := range t.pushes {
-		if isStale(p.forwarder) {
-			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartAtOffset})
-		}
-	}
-}
-
-// watchChainLocked starts the wait for the receipts, once the relay has the whole input.
-func (w *worker) watchChainLocked(t *task) {
-	if t.awaitsReceipt() {
-		t.chainTimer = time.AfterFunc(w.chains.ComputeTimeout(t.getInputBytes()), func() {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.bypassForwarderLocked(t)
-		})
-	}
-}
-
-func (t *task) awaitsReceipt() bool {
-	return slices.ContainsFunc(t.pushes, func(p *push) bool { return p.forwarder != nil })
-}
-
-// bypassForwarderLocked feeds the replicas that still depend on a forwarder.
-func (w *worker) bypassForwarderLocked(t *task) {
-	for _, p := range t.pushes {
-		if p.forwarder != nil {
-			w.chains.RecordFailure(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner)
-			w.Counters.chainFailures.Add(1)
-			w.reportLateReplicaLocked(t, p.replica.Worker.Owner)
-			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartAtOffset})
-		}
-	}
 }
 
 // HandleReceipt implements upload.Handler.
 func (w *worker) HandleReceipt(requestDigest record.Digest, peerKey record.PublicKey, isVerified bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	t := w.tasks[requestDigest]
-	if t == nil {
-		return
-	}
-	switch p := t.findPush(peerKey); {
-	case p == nil || p.forwarder == nil:
-	case isVerified:
-		w.chains.RecordReceipt(p.forwarder.replica.Worker.Owner, p.replica.Worker.Owner, t.getInputBytes(), t.getLag(p))
-		w.endPushLocked(t, p, nil)
-	default:
-		w.bypassForwarderLocked(t)
-	}
-	if t.chainTimer != nil && !t.awaitsReceipt() {
-		t.chainTimer.Stop()
-	}
+	w.relay.HandleTransfer(w.getRelayTime(), requestDigest, peerKey, isVerified)
+	w.performRelayEffectsLocked()
 }

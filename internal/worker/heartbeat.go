@@ -25,9 +25,12 @@ func (w *worker) scheduleHeartbeatLocked() {
 		for _, t := range w.tasks {
 			w.reportInputLocked(t)
 			w.reportRetriedFaultLocked(t)
-			w.feedDeferredReplicasLocked(t)
-			w.reviewOfferLocked(t)
+			if t.keptUntil != 0 {
+				w.reviewUnlistedTaskLocked(t)
+			}
 		}
+		w.replica.HandleTick(w.getRelayTime())
+		w.performRelayEffectsLocked()
 		w.reviewSlotsLocked()
 		w.sendHeartbeatLocked()
 		w.scheduleHeartbeatLocked()
@@ -36,7 +39,7 @@ func (w *worker) scheduleHeartbeatLocked() {
 
 // queueArrivalLocked tells only the seat that the relay has verified t's input. The log implies that for a job that came through the relay.
 func (w *worker) queueArrivalLocked(t *task) {
-	if t.input.IsInline() || t.isUnlisted() {
+	if t.input.IsInline() || !t.isListed {
 		return
 	}
 	next := &w.heartbeat.next

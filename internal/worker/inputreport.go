@@ -22,10 +22,10 @@ const (
 // reportInputLocked sends the report that is due by the age of t, if any.
 func (w *worker) reportInputLocked(t *task) {
 	switch age := w.getUptime() - t.assignedAt; {
-	case t.isUnlisted():
+	case !t.isListed:
 	case age >= causeReportAge:
 		w.reportCauseLocked(t)
-	case age >= pendingReportAge && t.input == nil && !t.isReportedPending && !t.inherited && t.isRelay(w.publicKey):
+	case age >= pendingReportAge && t.input == nil && t.keptUntil == 0 && !t.isReportedPending && !t.inherited && t.isRelay(w.publicKey):
 		t.isReportedPending = true
 		w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, PendingMs: maxPendingMs})
 	}

@@ -148,6 +148,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 		}
 	}
 	w.hasConnected = true
+	w.performRelayEffectsLocked()
 	return offers
 }
 
@@ -157,7 +158,7 @@ func (w *worker) endUnlistedTasksLocked(listed []seatlink.Task) {
 		open[listed[index].RequestDigest] = true
 	}
 	for requestDigest, t := range w.tasks {
-		if !open[requestDigest] && !t.isUnlisted() {
+		if !open[requestDigest] && t.isListed {
 			w.endTaskLocked(t)
 		}
 	}

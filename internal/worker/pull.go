@@ -39,7 +39,7 @@ func (p *pullState) stop() {
 }
 
 func (w *worker) startPullsLocked(t *task) {
-	if t.pull.timer != nil || t.isUnlisted() {
+	if t.pull.timer != nil || !t.isListed {
 		return
 	}
 	var delay time.Duration

@@ -91,15 +91,12 @@ func (w *worker) claimReception(r *reception) {
 	}
 	switch {
 	case r.isFinished:
-	case offer.Channel != nil && (t == nil || t.offered == nil || t.offered.channel != offer.Channel):
+	case offer.Channel != nil && (t == nil || t.channel != offer.Channel):
 		w.finishReceptionLocked(r, upload.ErrUnknownJob)
 	case t == nil:
 		w.addEarlyOfferLocked(r)
 	default:
 		r.task, r.sender = t, t.identifySender(offer, fromDevice || offer.Channel != nil)
-		if t.offered != nil {
-			t.offered.hasReceived = true
-		}
 		w.trustSenderLocked(r)
 		w.answerOfferLocked(t, r)
 	}
@@ -127,7 +124,7 @@ func (w *worker) trustSenderLocked(r *reception) {
 		r.offer.GrantCredit(record.Owner(r.sender.account))
 	}
 	if r.task.isFromRelay(r) {
-		r.task.forwardTo = r.offer.ForwardTo
+		w.setForwardTargetsLocked(r.task, r.offer.ForwardTo)
 	}
 }
 

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,17 +13,17 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/placement"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file performs the effects of the worker's relay.Relay, and keeps its timer.
+// This file performs the effects of the worker's relay.Relay and relay.Replica, and keeps its timer.
 
 func (w *worker) createRelay() {
 	policy, _ := placement.New(placement.NameLoadAware, placement.Options{Seed: rand.Uint64()}) // These options are valid.
 	if w.WrapPolicy != nil {
 		policy = w.WrapPolicy(policy)
 	}
-	w.relay, w.credit = relay.New(w.config.Owner, w.publicKey, policy), relay.NewCredit(w.config.Slots)
+	w.relay = relay.New(w.config.Owner, w.publicKey, policy)
+	w.replica = relay.NewReplica(w.relay, w.slots, w.config.Slots)
 	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
 	w.connectOwnSeat, w.connectRivalSeats = sync.OnceFunc(func() { close(w.ownSeatFound) }), sync.OnceFunc(func() { close(w.rivalSeatsNeeded) })
 }
@@ -32,7 +31,7 @@ func (w *worker) createRelay() {
 // getRelayTime is never zero, which the relay takes for an unset time.
 func (w *worker) getRelayTime() time.Duration { return w.getUptime() + 1 }
 
-// performRelayEffectsLocked follows each call of w.relay that may have effects. It may end any task that has not been sent to a seat.
+// performRelayEffectsLocked follows each call of w.relay or w.replica that may have effects. It may end any task that the own seat has not listed.
 func (w *worker) performRelayEffectsLocked() {
 	var answers map[*upload.Channel]deviceprotocol.AnswerBatch
 	for effect := w.relay.TakeEffect(); effect != nil; effect = w.relay.TakeEffect() {
@@ -49,6 +48,9 @@ func (w *worker) performRelayEffectsLocked() {
 			if effect.Message.Kind == relayprotocol.PeerOffer {
 				w.recorder.RecordValue(effect.Message.RequestDigest, jobtrace.TaskSent, int(effect.Peer.Worker.Owner))
 			}
+			if t := w.tasks[effect.Message.RequestDigest]; t != nil && effect.Message.Kind == relayprotocol.PeerRelease {
+				w.stopFeedLocked(t, effect.Peer.TLSKey)
+			}
 			w.sendToPeerLocked(&effect.Peer, &effect.Message)
 		case relay.SendToSeat:
 			if effect.Submission != nil {
@@ -59,9 +61,18 @@ func (w *worker) performRelayEffectsLocked() {
 				w.recorder.RecordValue(effect.Votes[index].RequestDigest, jobtrace.VoteSubmitted, int(effect.Votes[index].Worker.Owner))
 			}
 			w.carriers[effect.Seat].queueLocked(effect)
-		case relay.SetReplicas:
-			w.recorder.RecordValue(effect.RequestDigest, jobtrace.Bound, len(effect.Replicas))
-			w.setReplicasLocked(w.tasks[effect.RequestDigest], effect.Replicas)
+		case relay.TraceBinding:
+			w.recorder.RecordValue(effect.RequestDigest, jobtrace.Bound, effect.RunCount)
+		case relay.Feed:
+			w.startFeedLocked(w.tasks[effect.RequestDigest], effect)
+		case relay.AcceptRun:
+			w.acceptRunLocked(&effect)
+		case relay.DropRun:
+			w.dropRunLocked(w.tasks[effect.RequestDigest])
+		case relay.ReportVote:
+			if t := w.tasks[effect.RequestDigest]; t != nil {
+				w.reportOutputLocked(t)
+			}
 		case relay.EndTask:
 			w.endRelayedTaskLocked(w.tasks[effect.RequestDigest], effect.MayBeLogged)
 		}
@@ -93,31 +104,16 @@ func (w *worker) armRelayTimerLocked() {
 	})
 }
 
-// setReplicasLocked starts the transfers and the own run. Once the own seat has listed t, it only adds replicas.
-func (w *worker) setReplicasLocked(t *task, replicas []record.Endpoint) {
-	if t == nil || t.offered == nil || !t.isUnlisted() && len(replicas) <= len(t.Replicas) {
-		return
-	}
-	message, wasBound := t.Task, len(t.Replicas) > 0
-	if message.Replicas, message.Assigned = replicas, false; t.isUnlisted() {
-		message.Runs = slices.ContainsFunc(replicas, func(replica record.Endpoint) bool { return replica.TLSKey == w.publicKey })
-	}
-	if w.updateTaskLocked(&message, false); wasBound || t.input == nil {
-		return
-	}
-	w.watchChainLocked(t)
-	if t.Runs && t.state == runSucceeded {
-		w.sendVoteToRelayLocked(t) // It is from an earlier binding.
-	}
-}
-
+// endRelayedTaskLocked keeps the input of a job that may be logged, for replicas that pull it, but only while no other job needs the memory.
 func (w *worker) endRelayedTaskLocked(t *task, mayBeLogged bool) {
-	switch {
-	case t == nil || !t.isUnlisted():
-	case mayBeLogged:
-		t.offered.expiresAt = w.getUptime() + idleOfferTimeout
-	default:
-		t.Relay = nil // No job has an input to keep.
-		w.endTaskLocked(t)
+	if t == nil || w.relay.HasJob(t.RequestDigest) {
+		return
 	}
+	if mayBeLogged {
+		t.keptUntil = w.getRelayTime() + relay.IdleOfferTimeout
+	}
+	if t.state != runQueued {
+		w.markEvictableLocked(t)
+	}
+	w.reviewUnlistedTaskLocked(t)
 }

@@ -160,8 +160,8 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 		t.state, t.vote = runSucceeded, vote
 		w.recorder.Record(t.RequestDigest, jobtrace.RunEnded)
 		w.Counters.runsCompleted.Add(1)
-		if !t.ended && !w.sendVoteToRelayLocked(t) {
-			w.reportOutputLocked(t)
+		if !t.ended && t.Runs {
+			w.replica.HandleVote(w.getRelayTime(), &t.vote)
 		}
 		w.performRelayEffectsLocked()
 	case ctx.Err() != nil:

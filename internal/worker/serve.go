@@ -42,7 +42,7 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 	// The first pull of any relay returns only as many bytes as its owner's device has sent here.
 	isExempt := p == nil && !t.hasServedRelay && t.isInputFromDevice && t.isRelay(peerKey)
 	switch {
-	case p != nil && p.source != nil || p == nil && !t.deferredUntil.IsZero():
+	case p != nil && p.source != nil:
 		return nil
 	case t.input == nil || p != nil && p.sentCount >= maxPushesPerReplica || !isExempt && !w.chargePullLocked(t, puller.Worker.Owner):
 		return upload.ErrNoInput

@@ -4,13 +4,14 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 )
 
 // Counters collects one worker's statistics. The zero value is ready for Options.Counters.
 type Counters struct {
 	runsStarted, runsCompleted, runsCanceled, runsFailed    atomic.Uint64
 	inputBytesReceived, mismatches, declines, pushes, pulls atomic.Uint64
-	chainFailures, suspensions, relayedJobs                 atomic.Uint64
+	suspensions, relayedJobs                                atomic.Uint64
 	activeRuns                                              atomic.Int64
 	worker                                                  atomic.Pointer[worker]
 }
@@ -22,8 +23,8 @@ type Stats struct {
 	RunsCompleted, RunsCanceled, RunsFailed uint64
 	// Suspensions counts how often a run gave up its slot.
 	Suspensions uint64
-	// ChainFailures counts the replicas that this relay fed itself, because they did not confirm a forwarded input in time.
-	ChainFailures uint64
+	// Relay counts the events of the jobs that this worker relays.
+	Relay relay.Stats
 	// RelayedJobs counts the requests that this worker took from devices.
 	RelayedJobs    uint64
 	InputBytesSent uint64
@@ -51,7 +52,6 @@ func (c *Counters) GetStats() Stats {
 		RunsCompleted:      c.runsCompleted.Load(),
 		RunsCanceled:       c.runsCanceled.Load(),
 		RunsFailed:         c.runsFailed.Load(),
-		ChainFailures:      c.chainFailures.Load(),
 		RelayedJobs:        c.relayedJobs.Load(),
 		Suspensions:        c.suspensions.Load(),
 		InputBytesReceived: c.inputBytesReceived.Load(),
@@ -65,6 +65,7 @@ func (c *Counters) GetStats() Stats {
 		stats.Connections, stats.InputBytesSent = w.node.GetConnectionCount(), w.node.GetSentBytes()
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
+		stats.Relay = w.relay.GetStats()
 		stats.Ready = w.seat != nil && w.loggedState == payload.WorkerUp && !w.draining
 		stats.OpenTasks, stats.InputMemoryBytes = len(w.tasks), w.memory.GetUsedBytes()+w.unchargedBytes
 	}

@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"time"
-
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 )
@@ -16,7 +14,7 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 		}
 		return upload.ErrNoRoom
 	}
-	t.input, t.noForward, t.storedAt = buffer, offer.NoForward, time.Now()
+	t.input, t.noForward = buffer, offer.NoForward
 	t.isInputFromDevice = t.findPeer(offer.PeerKey) == nil
 	w.stopPullsLocked(t)
 	w.recordInputLocked(t)
@@ -28,17 +26,15 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 	w.forwardInputLocked(t)
 	if t.isRelay(w.publicKey) {
 		w.reportArrivalLocked(t)
-		w.watchChainLocked(t)
 	}
 	if t.Runs && t.state == runNotStarted {
 		w.queueRunLocked(t)
 	} else {
 		w.markEvictableLocked(t)
 	}
-	if t.offered != nil && t.offered.channel != nil {
-		w.relay.HandleInput(w.getRelayTime(), t.RequestDigest)
-		w.performRelayEffectsLocked()
-	}
+	w.replica.HandleInput(w.getRelayTime(), t.RequestDigest)
+	w.relay.HandleInput(w.getRelayTime(), t.RequestDigest)
+	w.performRelayEffectsLocked()
 	return nil
 }
 
@@ -54,7 +50,7 @@ func (w *worker) dropInputLocked(t *task) {
 
 // markEvictableLocked notes that no run needs t's input. A relay's stays, for replicas yet to be added.
 func (w *worker) markEvictableLocked(t *task) {
-	if t.input != nil && !t.isRelay(w.publicKey) {
+	if t.input != nil && (!t.isRelay(w.publicKey) || t.keptUntil != 0) {
 		w.evictable[t] = struct{}{}
 	}
 }

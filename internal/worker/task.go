@@ -38,8 +38,14 @@ type task struct {
 	// assignedAt is when the job was assigned, on the clock of worker.getUptime.
 	assignedAt time.Duration
 	ended      bool
-	// offered is nil unless the task began on a relay's word.
-	offered *offered
+	// isListed is whether the own seat has sent the task. hasUnlistedRun is whether a relay has asked for a run that the seat has not.
+	isListed, hasUnlistedRun bool
+	// offeringRelay is the last that has offered the job, or nil. It takes precedence over the one that the log names.
+	offeringRelay *record.Endpoint
+	// channel is nil unless the device has submitted the job to this worker. Once its relay.Relay has ended the job, keptUntil
+	// is how long the task waits for the own seat to list it, or 0.
+	channel   *upload.Channel
+	keptUntil time.Duration
 	// inherited is whether the task is older than this process, which may have lost its input.
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
@@ -94,6 +100,9 @@ func (t *task) findReplica(key record.PublicKey) int {
 
 // getWorkerID returns the ID of w among the replicas of t. Another owner may have enrolled the same key.
 func (w *worker) getWorkerID(t *task) (id record.WorkerID) {
+	if self := w.relay.Directory.GetSelf(); self != nil && t.offeringRelay != nil {
+		return self.Worker
+	}
 	for _, replica := range t.Replicas {
 		if replica.TLSKey == w.publicKey && replica.Worker.Owner == w.config.Owner {
 			id = replica.Worker
@@ -124,18 +133,8 @@ func (w *worker) addTaskLocked(requestDigest record.Digest, age time.Duration) *
 	return t
 }
 
-// listTaskLocked takes a task from the own seat.
+// listTaskLocked creates or changes the task that the own seat describes.
 func (w *worker) listTaskLocked(message *seatlink.Task, inSnapshot bool) {
-	if t := w.tasks[message.RequestDigest]; t != nil && t.isUnlisted() {
-		t.offered.listedAt = w.getRelayTime()
-	}
-	if w.updateTaskLocked(message, inSnapshot); message.Runs {
-		w.confirmRunLocked(w.tasks[message.RequestDigest])
-	}
-}
-
-// updateTaskLocked creates or changes the task that message describes.
-func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
 		t = w.addTaskLocked(message.RequestDigest, time.Duration(message.AgeMs)*time.Millisecond)
@@ -143,16 +142,16 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	if inSnapshot {
 		t.causeReported = false
 	}
-	if len(t.Replicas) > 0 && len(message.Replicas) > len(t.Replicas) {
-		w.deferAddedReplicasLocked(t)
-	}
 	// The run may have started before its assignment, or before its owner lost its guarantee.
 	if t.Class != message.Class && (message.Assigned || message.Class == priority.Penalized) {
 		w.slots.SetClass(t, message.Class)
 		w.startRunsLocked()
 	}
-	t.Task = *message
-	w.dropStalePushesLocked(t)
+	t.Task, t.isListed, t.hasUnlistedRun = *message, true, t.hasUnlistedRun && !message.Runs
+	t.Relay, t.Runs = cmp.Or(t.offeringRelay, t.Relay), t.Runs || t.hasUnlistedRun
+	if message.Runs {
+		w.replica.HandleTask(w.getRelayTime(), t.Request, t.RequestDigest)
+	}
 	if t.Assigned {
 		t.declined = false
 		if t.state == runFailed {
@@ -164,7 +163,7 @@ func (w *worker) updateTaskLocked(message *seatlink.Task, inSnapshot bool) {
 		w.stopRunLocked(t)
 		t.pull.stop()
 	case t.state == runSucceeded && (inSnapshot || t.Assigned):
-		if t.offered == nil || t.offered.votedAt == 0 {
+		if !w.replica.IsVoteAtRelay(t.RequestDigest) {
 			w.reportOutputLocked(t)
 		}
 	case t.declined && inSnapshot:
@@ -202,7 +201,7 @@ func (w *worker) replaceRelayLocked(message *seatlink.Task, ended []record.Diges
 func (w *worker) endTaskLocked(t *task) {
 	w.recorder.Record(t.RequestDigest, jobtrace.TaskEnded)
 	t.ended = true
-	w.endOfferLocked(t)
+	w.replica.HandleEnd(w.getRelayTime(), t.RequestDigest)
 	delete(w.tasks, t.RequestDigest)
 	w.stopRunLocked(t)
 	t.pull.stop()

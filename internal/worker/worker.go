@@ -35,7 +35,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
-	"github.com/kaldmark-port/tallyport/internal/worker/chain"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -131,7 +130,6 @@ type worker struct {
 	startedAt  time.Time
 	receptions map[*upload.Offer]*reception
 	heartbeat  heartbeat
-	chains     chain.Planner
 	// unchargedBytes are in buffers that only an interrupted read or a canceled run still uses.
 	unchargedBytes int64
 	// pullBudgets is indexed by device owner, and then by the pulling worker's owner.
@@ -147,7 +145,7 @@ type worker struct {
 	fleets [record.OwnerCount]cachedFleet
 
 	relay    *relay.Relay
-	credit   relay.Credit
+	replica  *relay.Replica
 	carriers [record.OwnerCount]carrierLink
 	// relayTimerAt is when relayTimer fires, or 0.
 	relayTimer   *time.Timer

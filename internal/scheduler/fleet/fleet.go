@@ -24,8 +24,10 @@ type Group struct {
 	ByKey   map[record.PublicKey]*Worker
 
 	ContractedSlots int64
-	// IsSilent is true while the log has no blocks of the owner's seat, so that its workers cannot vote.
+	// IsSilent is true while the log has no blocks of the owner's seat, so that only relays reach its workers.
 	IsSilent bool
+	// LastVoteMs is when a vote of one of its workers last counted.
+	LastVoteMs int64
 	// AssignedCostsMs holds the recently assigned cost of each class, which early votes do not lower.
 	AssignedCostsMs [priority.ClassCount]int64
 	// total is the sum over Workers.

@@ -19,6 +19,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -72,7 +73,9 @@ type Carrier struct {
 	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
 	fleet, view, kernels []byte
 	// clockOrigin is computeClockOrigin as of the last clock that all links were sent. It is guarded by mutex.
-	clockOrigin time.Time
+	clockOrigin          time.Time
+	observations         relay.Pool // guarded by mutex
+	isPoolFlushScheduled bool       // guarded by mutex
 }
 
 // link is the connection of one relay.
@@ -178,7 +181,10 @@ func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *
 	}
 	entries := c.selectEntries(delivery)
 	isRival := l.worker.Owner != c.config.Owner
-	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, entries.CountSubmissions()+len(entries.Votes), time.Now()) {
+	if !isRival && len(delivery.Observations) > 0 {
+		c.addObservations(delivery.Observations)
+	}
+	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), time.Now()) {
 		return nil
 	}
 	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
@@ -186,6 +192,14 @@ func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *
 	}
 	c.config.Queue(l.worker.Owner, entries.RelayBatches, entries.Votes)
 	return nil
+}
+
+func countEntries(entries *payload.Payload) int {
+	count := entries.CountSubmissions() + len(entries.Votes)
+	for index := range entries.RelayBatches {
+		count += len(entries.RelayBatches[index].Hedges)
+	}
+	return count
 }
 
 func listQueries(l *link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, _ error) {
@@ -196,10 +210,14 @@ func listQueries(l *link, delivery *relayprotocol.Delivery) (queries []devicepro
 		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: tag, Request: &delivery.Batch.Submissions[index].Request})
 	}
 	for _, watch := range delivery.Watches {
-		if watch.JobID.Device.Owner != l.worker.Owner {
+		switch {
+		case watch.Request.JobID.Device.Owner != l.worker.Owner:
 			return nil, errors.New("the watched job is another owner's")
+		case watch.AckHeight == 0:
+			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: watch.Tag, Request: watch.Request})
+		default:
+			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCollect, Tag: watch.Tag, JobID: watch.Request.JobID, AckHeight: watch.AckHeight})
 		}
-		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCollect, Tag: watch.Tag, JobID: watch.JobID, AckHeight: watch.AckHeight})
 	}
 	for _, tag := range delivery.CanceledTags {
 		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCancel, Tag: tag})
@@ -216,7 +234,7 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 			device, _ := state.FindDevice(submission.Request.JobID.Device)
 			return submission.Request.JobID.Sequence > device.Sequence
 		}
-		if slices.ContainsFunc(delivery.GetSubmissions(), isNew) {
+		if slices.ContainsFunc(delivery.GetSubmissions(), isNew) || delivery.Batch != nil && len(delivery.Batch.Hedges) > 0 {
 			entries.RelayBatches = []payload.RelayBatch{*delivery.Batch}
 		}
 		entries.Votes = slices.DeleteFunc(delivery.Votes, func(vote payload.Vote) bool {
@@ -230,7 +248,7 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 
 // Publish follows each commit, without the scheduler's lock.
 func (c *Carrier) Publish(result *scheduler.Result) {
-	tokenCounts := result.CountedVotes[c.config.Owner]
+	tokenCounts := result.CarriedEntries[c.config.Owner]
 	var deviceKeys relayprotocol.DeviceKeys
 	for _, item := range result.Records {
 		switch item := item.(type) {

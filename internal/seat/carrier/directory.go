@@ -8,6 +8,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
@@ -123,4 +124,20 @@ func (c *Carrier) sendDeviceKeys(deviceKeys relayprotocol.DeviceKeys) {
 		c.sendToOwnWorkersLocked(relayprotocol.KindDeviceKeys, codec.Append(nil, &chunk))
 		c.mutex.Unlock()
 	}
+}
+
+// addObservations takes those of an own relay. All own workers soon get the sums.
+func (c *Carrier) addObservations(observations relayprotocol.Observations) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.observations.Add(observations...); c.isPoolFlushScheduled {
+		return
+	}
+	c.isPoolFlushScheduled = true
+	time.AfterFunc(relay.ReportInterval, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isPoolFlushScheduled = false
+		c.sendToOwnWorkersLocked(relayprotocol.KindObservations, codec.Append(nil, new(c.observations.TakeSums())))
+	})
 }

@@ -57,7 +57,7 @@ func computeMaxUnits(entry codec.Value) int64 {
 	case *payload.WorkerStatus:
 		return budget.WorkerStatusUnits + budget.KeyCheckUnits
 	case *payload.RelayBatch:
-		return 1 + int64(len(entry.Submissions))*(1+budget.IgnoredEntryUnits)
+		return 1 + int64(len(entry.Submissions)+len(entry.Hedges))*(1+budget.IgnoredEntryUnits)
 	case *record.Evidence:
 		return budget.EvidenceUnits
 	case *payload.ApprovalChange:

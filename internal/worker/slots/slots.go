@@ -80,20 +80,6 @@ func (q *Queue[T]) Push(added Entry[T]) {
 	q.linkEntry(e)
 }
 
-// GetRunCount returns the number of runs that wait for a slot or hold one.
-func (q *Queue[T]) GetRunCount() int { return len(q.entries) }
-
-// HasSlotFor reports whether the runs of class and above leave a slot.
-func (q *Queue[T]) HasSlotFor(class priority.Class) bool {
-	runCount := 0
-	for higher := range class + 1 {
-		for owner := range q.classes[higher] {
-			runCount += len(q.classes[higher][owner].waiting) + len(q.classes[higher][owner].running)
-		}
-	}
-	return runCount < q.slotCount
-}
-
 // SetClass changes the class of run, if the queue has it.
 func (q *Queue[T]) SetClass(run T, class priority.Class) {
 	if e := q.entries[run]; e != nil {

@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func isLiar(id record.WorkerID) bool { return id.Owner == 2 || id.Owner == 5 }
+
+func TestRelaySendsEachInputOnce(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.inputBytes = largeInputBytes
+		p.submitSteadily(jobCount)
+		latencies := p.runUntilIdle()
+		require.Less(t, latencies[jobCount-1], maxTimelyLatency)
+		require.Equal(t, []any{jobCount, Stats{}}, []any{p.sentInputCount, p.relay.GetStats()})
+	})
+}
+
+// The view of the seat shows nothing, so the relay learns all by itself.
+func TestJobsPassTwoOwnersThatAcceptAndDelay(t *testing.T) {
+	const count = 10 * jobCount
+	for name, model := range map[string]workerModel{
+		"withholds votes":    {withholdsVotes: true},
+		"withholds receipts": {withholdsReceipts: true},
+		"does not forward":   {forwardingDelay: time.Minute},
+		"forwards late":      {forwardingDelay: 15 * time.Millisecond},
+		"does not read":      {inputDelay: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(p *port) {
+				p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
+					if isLiar(id) {
+						return model
+					}
+					return workerModel{}
+				}
+				p.submitSteadily(count)
+				latencies := p.runUntilIdle()
+				require.Len(t, latencies, count)
+				require.Less(t, latencies[count*9/10], maxTimelyLatency)
+				require.Less(t, latencies[count*99/100], maxTimelyLatency+minInputTimeout)
+				require.Less(t, latencies[count-1], 4*(runDuration+minVoteTimeout+maxTimelyLatency))
+				require.Less(t, p.sentInputCount, count*9/8)
+			})
+		})
+	}
+}
+
+func TestJobsAvoidASlowWorkerAndReturnToIt(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		isSlow, slowRunCount, laterRunCount := true, 0, 0
+		p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) (model workerModel) {
+			if isSlow && id.Index == 0 && (id.Owner == 1 || id.Owner == 4) {
+				model.inputDelay = 200 * time.Millisecond
+			}
+			return model
+		}
+		p.schedule(10*time.Second, func() { isSlow = false })
+		p.submitSteadily(10 * jobCount)
+		latencies := p.runUntilIdle()
+		for _, j := range p.jobs {
+			if j.acceptedBy[record.WorkerID{Owner: 1}] && j.submittedAt < 10*time.Second {
+				slowRunCount++
+			} else if j.acceptedBy[record.WorkerID{Owner: 1}] {
+				laterRunCount++
+			}
+		}
+		require.Less(t, slowRunCount, 20)
+		require.Greater(t, laterRunCount, 200)
+		require.Less(t, latencies[len(latencies)-1], 150*time.Millisecond, "a late input is hedged before the run")
+	})
+}
+
+func TestRelayAvoidsWhatItsSiblingsHaveObserved(t *testing.T) {
+	sibling, p := newPort(t, 1), newPort(t, 2)
+	sibling.getWorker = func(id record.WorkerID) workerModel { return workerModel{withholdsVotes: isLiar(id)} }
+	sibling.submitSteadily(50)
+	sibling.runUntilIdle()
+	p.relay.HandleObservations(p.now, sibling.observations.TakeSums())
+	p.submitSteadily(50)
+	p.runUntilIdle()
+	require.Zero(t, p.runCounts[2]+p.runCounts[5])
+}
+
+// Every other run is late on every owner, so that no placement helps.
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	const count = 5 * jobCount
+	p := newPort(t, 1)
+	p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
+		return workerModel{inputDelay: time.Duration(id.Owner) * time.Duration(p.random.IntN(3)/2) * time.Second / 4}
+	}
+	p.submitSteadily(count)
+	require.Len(t, p.runUntilIdle(), count)
+	require.InDelta(t, count*hedgesPerJob/2, p.relay.GetStats().Hedges, count*hedgesPerJob/2+100)
+}
+
+func TestSpareRunsHideAWithheldVote(t *testing.T) {
+	p := newPort(t, 1)
+	p.relay.SpareCount, p.getWorker = 2, func(id record.WorkerID) workerModel { return workerModel{withholdsVotes: isLiar(id)} }
+	p.submitSteadily(jobCount)
+	require.Less(t, p.runUntilIdle()[jobCount-1], maxTimelyLatency)
+	require.Zero(t, p.relay.GetStats().Hedges)
+}
+
+func TestHeldRunGetsItsProofUnasked(t *testing.T) {
+	p := newPort(t, 1)
+	p.getVerdict = func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict { return relayprotocol.Held }
+	p.inputBytes = largeInputBytes
+	j := p.submit("a", 0)
+	require.Len(t, p.runUntilIdle(), 1)
+	require.ElementsMatch(t, j.loggedWorkers, p.provenWorkers)
+	require.Equal(t, 2, p.sentInputCount, "a worker forwards nothing without credit")
+}

@@ -1,0 +1,298 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file is a worker's side of its runs: it answers offers, learns that the log has named it, and sends each vote.
+
+const (
+	// maxQueueWait is the longest wait for a slot with which a worker accepts a run. Beyond it, overload becomes a refusal.
+	maxQueueWait = time.Second
+	// seatLagTimeout is how long a replica waits for its seat to list a run before it asks the relay for the proof.
+	seatLagTimeout = 250 * time.Millisecond
+	// voteFallbackDelay is how long the relay has to end a job before a replica gives the vote to its own seat.
+	voteFallbackDelay = 250 * time.Millisecond
+	// IdleOfferTimeout ends an unlisted run that has no proof, or no work left. Until then it keeps a lagging seat from starting it again.
+	IdleOfferTimeout = 5 * time.Second
+	// An owner without credit may have heldRunsPerSlot runs wait for the log.
+	heldRunsPerSlot = 4
+)
+
+// Slots is the worker's queue of the runs that have their inputs.
+type Slots interface {
+	// EstimateWait returns the runs that one of owner could not preempt, and how long it would wait behind pendingCount further
+	// ones of pendingCost in all. The wait is 0 for a free slot. isFirst is whether no run of owner would wait before it.
+	EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool)
+}
+
+// Replica is not safe for concurrent use. Its methods take the time of Relay's.
+type Replica struct {
+	// The effects are those of relay, so that a caller performs all in one order.
+	*effectQueue
+	relay        *Relay
+	slots        Slots
+	maxHeldCount int
+	credit       credit
+	byDigest     map[record.Digest]*replicaRun
+	// runs also holds those that have ended since the last HandleTick.
+	runs   []*replicaRun
+	owners [record.OwnerCount]ownerRuns
+}
+
+// ownerRuns counts a device owner's accepted runs that wait for their inputs or for the log.
+type ownerRuns struct {
+	pendingCount, heldCount int
+	pendingCost             time.Duration
+}
+
+type replicaRun struct {
+	request       *record.Request
+	requestDigest record.Digest
+	// relay gets the vote. It is nil if only the own seat has asked for the run.
+	relay *record.Endpoint
+	// listedAt is 0 until the own seat has sent the task. expiresAt applies until then.
+	acceptedAt, inputAt, listedAt, expiresAt time.Duration
+	vote                                     *payload.Vote
+	// votedAt is 0 unless the own seat has yet to get the vote.
+	votedAt time.Duration
+	// holdsCredit and isHeld are true until the log has named this worker. Only the former lets the run start.
+	holdsCredit, isHeld           bool
+	isPending                     bool
+	hasAskedForProof, awaitsProof bool
+}
+
+// NewReplica returns the Replica of the worker of relay, whose directory and log time it shares.
+func NewReplica(relay *Relay, slots Slots, slotCount int) *Replica {
+	return &Replica{effectQueue: &relay.effectQueue, relay: relay, slots: slots, maxHeldCount: heldRunsPerSlot * slotCount, credit: newCredit(slotCount), byDigest: map[record.Digest]*replicaRun{}}
+}
+
+// HasRun reports whether the worker must keep its task of the job.
+func (p *Replica) HasRun(requestDigest record.Digest) bool { return p.byDigest[requestDigest] != nil }
+
+// IsVoteAtRelay reports whether a relay, and not yet the own seat, is to take the job's vote into the log.
+func (p *Replica) IsVoteAtRelay(requestDigest record.Digest) bool {
+	known := p.byDigest[requestDigest]
+	return known != nil && known.votedAt != 0
+}
+
+// CountRuns returns the runs that a job of the worker's own owner could not preempt.
+func (p *Replica) CountRuns() int {
+	runCount, _, _ := p.estimateWait(p.relay.Directory.owner)
+	return runCount
+}
+
+func (p *Replica) estimateWait(owner record.Owner) (runCount int, wait time.Duration, isFirst bool) {
+	granted := p.relay.Directory.GetPriority(owner)
+	return p.slots.EstimateWait(owner, granted.Class, granted.Share, p.owners[owner].pendingCount, p.owners[owner].pendingCost)
+}
+
+// HandleOffer takes an offer whose digest is that of its request, from the worker with key. canRun is false if the worker drains or lacks the kernel.
+func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *relayprotocol.PeerMessage, canRun bool) {
+	directory, owner := &p.relay.Directory, offer.Request.JobID.Device.Owner
+	sender, self := directory.FindByKey(owner, key), directory.GetSelf()
+	if sender == nil {
+		return
+	}
+	runCount, wait, isFirst := p.estimateWait(owner)
+	reply := relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, RunCount: uint32(runCount), WaitMs: uint32(wait.Milliseconds())}
+	known := p.byDigest[offer.RequestDigest]
+	switch {
+	case self == nil || !slices.Contains(offer.Replicas, self.Worker) || known == nil && !canRun:
+		reply.Verdict, known = relayprotocol.Declined, nil
+	case known != nil:
+	case wait > 0 && !offer.MayQueue:
+		reply.Verdict = relayprotocol.Busy
+	case wait > maxQueueWait && !isFirst || !p.credit.isAvailable(owner) && p.owners[owner].heldCount >= p.maxHeldCount:
+		reply.Verdict = relayprotocol.Full
+	default:
+		known = p.acceptOffer(now, offer, key == directory.key)
+	}
+	if known == nil {
+		p.emit(SendToPeer{*sender, reply})
+		return
+	}
+	if reply.Verdict, reply.HasInput = relayprotocol.Accepted, known.inputAt != 0; known.isHeld {
+		reply.Verdict, known.hasAskedForProof, known.awaitsProof = relayprotocol.Held, true, true
+	}
+	known.relay = sender
+	p.emit(AcceptRun{Request: known.request, RequestDigest: known.requestDigest, Relay: sender, Replicas: offer.Replicas, MayStart: !known.isHeld})
+	if p.emit(SendToPeer{*sender, reply}); known.vote != nil {
+		p.sendVote(now, known)
+	}
+}
+
+// acceptOffer needs no credit for the worker's own relay.
+func (p *Replica) acceptOffer(now time.Duration, offer *relayprotocol.PeerMessage, isOwn bool) *replicaRun {
+	added := p.addRun(offer.Request, offer.RequestDigest)
+	added.acceptedAt, added.expiresAt = now, now+IdleOfferTimeout
+	if isOwn {
+		added.expiresAt = now + outcomeTimeout
+	} else if added.holdsCredit = p.credit.acquire(offer.Request); !added.holdsCredit {
+		added.isHeld = true
+	}
+	added.isPending = true
+	p.countRun(added, 1)
+	return added
+}
+
+func (p *Replica) addRun(request *record.Request, requestDigest record.Digest) *replicaRun {
+	added := &replicaRun{request: request, requestDigest: requestDigest}
+	p.byDigest[requestDigest], p.runs = added, append(p.runs, added)
+	return added
+}
+
+// countRun adds known to the counts of its owner, or with sign -1 removes it.
+func (p *Replica) countRun(known *replicaRun, sign int) {
+	counts := &p.owners[known.request.JobID.Device.Owner]
+	if known.isHeld {
+		counts.heldCount += sign
+	}
+	if known.isPending {
+		counts.pendingCount += sign
+		counts.pendingCost += time.Duration(sign) * getCost(known.request)
+	}
+}
+
+// HandleInput reports that the worker has the job's verified input.
+func (p *Replica) HandleInput(now time.Duration, requestDigest record.Digest) {
+	if known := p.byDigest[requestDigest]; known != nil && known.inputAt == 0 {
+		p.countRun(known, -1)
+		known.inputAt, known.isPending = now, known.isHeld
+		p.countRun(known, 1)
+	}
+}
+
+// HandleVote takes the worker's signed vote.
+func (p *Replica) HandleVote(now time.Duration, vote *payload.Vote) {
+	if known := p.byDigest[vote.RequestDigest]; known == nil || known.relay == nil {
+		p.emit(ReportVote{vote.RequestDigest})
+		if known != nil {
+			known.vote = vote
+		}
+	} else if known.vote == nil && !known.isHeld {
+		known.vote = vote
+		p.sendVote(now, known)
+	}
+}
+
+func (p *Replica) sendVote(now time.Duration, known *replicaRun) {
+	known.votedAt, known.expiresAt = now, now+IdleOfferTimeout
+	p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: known.requestDigest, Vote: known.vote}})
+}
+
+// HandleTask reports that the own seat lists a run of the job on this worker.
+func (p *Replica) HandleTask(now time.Duration, request *record.Request, requestDigest record.Digest) {
+	known := p.byDigest[requestDigest]
+	if known == nil {
+		known = p.addRun(request, requestDigest)
+	}
+	if known.listedAt == 0 {
+		known.listedAt = now
+		p.confirmRun(now, known)
+	}
+}
+
+// HandleConfirmation is HandleTask for a run whose task the own seat has yet to send.
+func (p *Replica) HandleConfirmation(now time.Duration, requestDigest record.Digest) {
+	if known := p.byDigest[requestDigest]; known != nil {
+		p.confirmRun(now, known)
+	}
+}
+
+// TakeProofRequest reports whether a proof from the worker with key is worth its verification, which it is once.
+func (p *Replica) TakeProofRequest(key record.PublicKey, requestDigest record.Digest) bool {
+	known := p.findUnlistedRun(key, requestDigest)
+	isAwaited := known != nil && known.awaitsProof
+	if isAwaited {
+		known.awaitsProof = false
+	}
+	return isAwaited
+}
+
+func (p *Replica) findUnlistedRun(relayKey record.PublicKey, requestDigest record.Digest) *replicaRun {
+	if known := p.byDigest[requestDigest]; known != nil && known.listedAt == 0 && known.relay.TLSKey == relayKey {
+		return known
+	}
+	return nil
+}
+
+// HandleProof takes a verified proof of the job that its digest names.
+func (p *Replica) HandleProof(now time.Duration, key record.PublicKey, proof *relayprotocol.PeerMessage) {
+	known, self := p.findUnlistedRun(key, proof.RequestDigest), p.relay.Directory.GetSelf()
+	replicas, inclusion := proof.GetProvenReplicas()
+	if known == nil || self == nil || !slices.Contains(replicas, *self) || !p.relay.isRecentProof(now, inclusion) || !p.confirmRun(now, known) {
+		return
+	}
+	if known.vote == nil {
+		known.expiresAt = now + outcomeTimeout
+	}
+}
+
+// confirmRun follows each sign that the log has named this worker for the run, and reports whether it is the job's first.
+func (p *Replica) confirmRun(now time.Duration, known *replicaRun) bool {
+	isFirst := p.credit.confirm(now, known.requestDigest)
+	if isFirst {
+		if p.credit.earn(known.request); known.holdsCredit {
+			known.holdsCredit = false
+			p.credit.repay(known.request, computePrice(known.request))
+		}
+	}
+	if known.isHeld && (isFirst || known.listedAt != 0) {
+		p.countRun(known, -1)
+		known.isHeld, known.isPending = false, known.inputAt == 0
+		p.countRun(known, 1)
+		p.emit(AcceptRun{Request: known.request, RequestDigest: known.requestDigest, Relay: known.relay, MayStart: true})
+	}
+	return isFirst
+}
+
+// HandleRelease takes a relayprotocol.PeerRelease from the worker with key.
+func (p *Replica) HandleRelease(now time.Duration, key record.PublicKey, requestDigest record.Digest) {
+	if p.findUnlistedRun(key, requestDigest) != nil {
+		p.HandleEnd(now, requestDigest)
+		p.emit(DropRun{requestDigest})
+	}
+}
+
+// HandleEnd reports that the worker's task has ended. An owner stays in debt for what an unlogged run has used.
+func (p *Replica) HandleEnd(now time.Duration, requestDigest record.Digest) {
+	known := p.byDigest[requestDigest]
+	if known == nil {
+		return
+	}
+	delete(p.byDigest, requestDigest)
+	switch p.countRun(known, -1); {
+	case !known.holdsCredit || known.vote != nil:
+	case known.inputAt == 0:
+		p.credit.repay(known.request, computePrice(known.request))
+	default:
+		p.credit.repay(known.request, max(getCost(known.request)-(now-known.inputAt), 0))
+	}
+}
+
+// HandleTick is due every few tens of milliseconds while the worker has a run.
+func (p *Replica) HandleTick(now time.Duration) {
+	p.runs = slices.DeleteFunc(p.runs, func(known *replicaRun) bool { return p.byDigest[known.requestDigest] != known })
+	for _, known := range p.runs {
+		switch {
+		case known.listedAt != 0:
+			// A seat that lags sees the job's end as late as it saw its start.
+			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+getCost(known.request))+voteFallbackDelay {
+				known.votedAt = 0
+				p.emit(ReportVote{known.requestDigest})
+			}
+		case now >= known.expiresAt:
+			p.HandleRelease(now, known.relay.TLSKey, known.requestDigest)
+		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= seatLagTimeout:
+			known.hasAskedForProof, known.awaitsProof = true, true
+			p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: known.requestDigest}})
+		}
+	}
+}

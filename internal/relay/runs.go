@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file holds a job's runs, and matches them with those that the log has named.
+
+// run is a job on one worker. It is offered, accepted, fed, confirmed and voted on, and each step has a timeout.
+type run struct {
+	record.Endpoint
+	offeredAt, replyDueAt time.Duration
+	isAccepted            bool
+	// hasStaleList is whether the replicas have changed while the reply was pending. A second offer could get a second verdict.
+	hasStaleList bool
+	// mayQueue is that of the offer. isHeld, replyDelay and wait are those of the reply.
+	mayQueue, isHeld bool
+	replyDelay, wait time.Duration
+
+	// fedAt is when the input began to flow toward the worker, and routedAt when it took its present route.
+	fedAt, routedAt time.Duration
+	// forwarder is nil unless the input was routed through that run's worker. It stays set after a bypass.
+	forwarder  *run
+	isBypassed bool
+	// inputAt is when the worker confirmed the input.
+	inputAt  time.Duration
+	hasVoted bool
+	// isLate is true once the job no longer counts on the run. Its vote is still taken.
+	isLate, isShadow bool
+	// isDoubtful is whether the job never counted on it, because its owner's last runs were late.
+	isDoubtful bool
+
+	// proof is the ack or extension that names the run, or nil.
+	proof      *deviceprotocol.Answer
+	needsProof bool
+}
+
+// findRun returns the last run of the worker with key. j may be nil.
+func (j *job) findRun(key record.PublicKey) *run {
+	if j != nil {
+		for _, known := range slices.Backward(j.runs) {
+			if known.TLSKey == key {
+				return known
+			}
+		}
+	}
+	return nil
+}
+
+func (j *job) countRuns(matches func(*run) bool) (count int) {
+	for _, known := range j.runs {
+		if matches(known) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Relay) isOwn(open *run) bool { return open.TLSKey == r.Directory.key }
+
+// getDueAt returns when the present step of open is late, or 0.
+func (r *Relay) getDueAt(j *job, open *run) time.Duration {
+	switch {
+	case open.isLate || open.hasVoted:
+		return 0
+	case !open.isAccepted:
+		return open.replyDueAt
+	case open.inputAt == 0:
+		return r.getInputDueAt(j, open)
+	}
+	return r.getVoteDueAt(j, open)
+}
+
+func (r *Relay) expireRuns(j *job) {
+	for index := 0; index < len(j.runs); index++ {
+		open := j.runs[index]
+		switch dueAt := r.getDueAt(j, open); {
+		case dueAt == 0 || dueAt > r.now:
+		case !open.isAccepted:
+			r.binder.findWorker(open.Worker).avoidedUntil = r.now + avoidanceTimeout
+			if r.failOffer(j, open); open.proof == nil {
+				r.sendRelease(j, open)
+				index--
+			}
+		case open.inputAt == 0:
+			r.failRoute(j, open)
+		default:
+			open.isLate = true
+		}
+	}
+}
+
+// releaseRuns withdraws the offers that match.
+func (r *Relay) releaseRuns(j *job, matches func(*run) bool) {
+	for _, open := range j.runs {
+		if matches(open) {
+			r.stopFeeding(j, open)
+			r.sendRelease(j, open)
+		}
+	}
+	j.runs = slices.DeleteFunc(j.runs, matches)
+}
+
+func (r *Relay) sendRelease(j *job, open *run) {
+	r.emit(SendToPeer{open.Endpoint, relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: j.RequestDigest}})
+}
+
+// addLoggedRuns takes the replicas of an ack or extension. The relay offers the job also to those that the log or another
+// relay has chosen, so that they need no seat either.
+func (r *Relay) addLoggedRuns(j *job, proof *deviceprotocol.Answer, replicas []record.Endpoint) {
+	for _, endpoint := range replicas {
+		logged := j.findRun(endpoint.TLSKey)
+		if logged == nil || logged.Worker != endpoint.Worker {
+			logged = r.addRun(j, endpoint, true)
+			r.sendOffer(j, logged, []record.WorkerID{endpoint.Worker})
+			logged.isShadow = proof.Extension != nil && proof.Extension.Record.Reason == record.ReasonShadow
+			logged.isLate = logged.isShadow
+		}
+		logged.proof = proof
+		r.sendProof(j, logged)
+	}
+}
+
+// sendProof answers the request of a replica, once the log has named it.
+func (r *Relay) sendProof(j *job, open *run) {
+	if open.needsProof && open.proof != nil {
+		open.needsProof = false
+		r.emit(SendToPeer{open.Endpoint, relayprotocol.PeerMessage{
+			Kind: relayprotocol.PeerProof, RequestDigest: j.RequestDigest, Ack: open.proof.Ack, Extension: open.proof.Extension,
+		}})
+	}
+}

@@ -1,0 +1,74 @@
+package worker_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// serveCarrier gives a worker the directory of the fleet of m, and logs nothing.
+func (m *member) serveCarrier(ctx context.Context, conn *transport.Conn) {
+	select {
+	case <-m.fleetStarted:
+	case <-ctx.Done():
+		return
+	}
+	var fleet relayprotocol.Fleet
+	view := relayprotocol.View{View: placement.View{Seat: m.Endpoint.Worker.Owner}}
+	for owner, other := range m.fleet {
+		if fleet[owner] = []*record.Endpoint{&other.Endpoint}; !other.isListedAsDown {
+			view.Owners[owner] = placement.OwnerView{Slots: 4, Workers: []placement.WorkerView{{Slots: 4}}}
+		}
+	}
+	_ = conn.Send(relayprotocol.KindClock, codec.Append(nil, new(relayprotocol.Clock)))
+	_ = conn.Send(relayprotocol.KindDeviceKeys, codec.Append(nil, &relayprotocol.DeviceKeys{{Name: "camera", Key: record.GetPublicKey(deviceKey)}}))
+	_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+	_ = conn.Send(relayprotocol.KindView, codec.Append(nil, &view))
+	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, 0)
+	for {
+		if _, _, err := conn.Receive(1 << 20); err != nil {
+			return
+		}
+	}
+}
+
+// ignoringHandler is the upload.ChannelHandler of a device that reads no answer.
+type ignoringHandler struct{}
+
+func (ignoringHandler) HandleMessage([]byte) error { return nil }
+func (ignoringHandler) HandleClose(error)          {}
+
+// submitPaused sends j to relay with about a third of its input, and waits until replicas have a part of that.
+// It needs fake time, in which the sleep lets the directories arrive.
+func (d *device) submitPaused(t *testing.T, j *job, relay *member, replicas ...*member) {
+	time.Sleep(time.Second)
+	channel, err := d.DialChannel(t.Context(), &relay.Endpoint, ignoringHandler{})
+	require.NoError(t, err)
+	id := consortium.Manifest.ID()
+	channel.Send(codec.Append(nil, &relayprotocol.DeviceMessage{
+		Request:       &record.SignedRequest{Request: *j.Request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: j.RequestDigest})},
+		Authorization: new(id.Sign(deviceKey, &upload.Authorization{WorkerKey: relay.TLSKey})),
+	}))
+	d.PauseAfter(len(j.input) / 3)
+	channel.Start(j.newUpload(relay), func(error) {})
+	for _, m := range replicas {
+		workertest.WaitUntil(t, "the replica has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
+	}
+}
+
+// listAt makes each seat list the task that its worker has from the relay.
+func (j *job) listAt(members ...*member) {
+	for _, m := range members {
+		m.sendTask(j, true)
+	}
+}
