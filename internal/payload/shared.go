@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/record"
@@ -24,8 +23,6 @@ const (
 	retainedRounds = 32
 	// maxEarlyAttestations bounds one peer's attestations that came outside a block, and before their payload.
 	maxEarlyAttestations = 32
-	// minUrgentSignatures is the payload size from which a check costs a peer far more than a frame.
-	minUrgentSignatures = 16
 )
 
 // Attestation says that its sender has checked every signature of a device or worker in another seat's payload.
@@ -48,9 +45,8 @@ func (a *Attestation) Code(c *codec.Codec) {
 //
 // It changes no result: a seat itself checks whatever lacks the attestations. It is safe for concurrent use.
 type SharedCheck struct {
-	self     record.Owner
-	attest   func(attestation Attestation, isUrgent bool)
-	ownRound atomic.Uint64
+	self   record.Owner
+	attest func(attestation Attestation, signatureCount int)
 
 	mutex          sync.Mutex
 	payloads       map[Attestation]*attestedPayload // guarded by mutex
@@ -79,9 +75,8 @@ func (a *attestedPayload) addAttester(seat record.Owner) {
 	}
 }
 
-// NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its next block. An urgent one
-// is for a large payload, and has missed the block of the following round, so peers may commit before they have it.
-func NewSharedCheck(self record.Owner, attest func(attestation Attestation, isUrgent bool)) *SharedCheck {
+// NewSharedCheck returns the SharedCheck of seat self. attest takes the attestations for its peers.
+func NewSharedCheck(self record.Owner, attest func(attestation Attestation, signatureCount int)) *SharedCheck {
 	s := &SharedCheck{self: self, attest: attest, payloads: map[Attestation]*attestedPayload{}}
 	for author := range s.missScores {
 		s.missScores[author] = minCheckerScore
@@ -112,12 +107,9 @@ func (s *SharedCheck) AddBlock(header *record.BlockHeader, parsed *Parsed, isLag
 	s.mutex.Unlock()
 	// Only a payload that this seat does not check is ever marked valid, so an attestation is never second-hand.
 	if isChecker && parsed.VerifySubmissions() && parsed.VerifyVotes() {
-		s.attest(own, entries.CountSignatures() >= minUrgentSignatures && s.ownRound.Load() > header.Round)
+		s.attest(own, entries.CountSignatures())
 	}
 }
-
-// SetOwnRound takes the round of this seat's newest block.
-func (s *SharedCheck) SetOwnRound(round uint64) { s.ownRound.Store(round) }
 
 // scoreDeliveryLocked counts only the seats between author and this one. If all counted, checkers
 // would rely on each other and stop together.

@@ -12,15 +12,13 @@ import (
 // sharedCheck is the payload.SharedCheck of one seat, with what it has attested.
 type sharedCheck struct {
 	*payload.SharedCheck
-	attested                []payload.Attestation
-	isLagging, isLastUrgent bool
+	attested  []payload.Attestation
+	isLagging bool
 }
 
 func newSharedCheck(self record.Owner) *sharedCheck {
 	check := new(sharedCheck)
-	check.SharedCheck = payload.NewSharedCheck(self, func(a payload.Attestation, isUrgent bool) {
-		check.attested, check.isLastUrgent = append(check.attested, a), isUrgent
-	})
+	check.SharedCheck = payload.NewSharedCheck(self, func(a payload.Attestation, _ int) { check.attested = append(check.attested, a) })
 	return check
 }
 
@@ -115,20 +113,6 @@ func TestSeatChecksWhileThePrecedingSeatsFailTo(t *testing.T) {
 	check.addSubmissions(2, 1, true)
 	require.Len(t, check.attested, attestedCount, "a forgery gets no attestation")
 	require.Equal(t, 5, check.deliverPayloads(20, 4, 5))
-}
-
-func TestOnlyALateAttestationOfALargePayloadIsUrgent(t *testing.T) {
-	check := newSharedCheck(author + 1)
-	check.SetOwnRound(5)
-	for _, test := range []struct {
-		round           uint64
-		submissionCount int
-		isUrgent        bool
-	}{{4, 16, true}, {5, 16, false}, {4, 1, false}} {
-		check.addSubmissions(test.round, test.submissionCount, false)
-		require.Equal(t, test.isUrgent, check.isLastUrgent, "%+v", test)
-	}
-	require.Len(t, check.attested, 3)
 }
 
 func TestOccasionalAttestationsDoNotDeferChecksToTheCommit(t *testing.T) {

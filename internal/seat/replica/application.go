@@ -89,7 +89,6 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	}
 	author := block.Header.Author
 	if author == a.Owner {
-		a.Signatures.SetOwnRound(block.Header.Round)
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
 			return

@@ -9,15 +9,19 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// kindAttestation is the mesh frame kind of a payload.Attestation.
-const kindAttestation = finalizer.KindCheckpoint + 1
+const (
+	// kindAttestation is the mesh frame kind of a payload.Attestation.
+	kindAttestation = finalizer.KindCheckpoint + 1
+	// minAnnouncedSignatures is the payload size from which a check costs a peer far more than a frame.
+	minAnnouncedSignatures = 16
+)
 
 // NewSharedCheck returns the SharedCheck of owner's seat, and registers it with peers. Its attestations go
-// into the next block, and the urgent ones are also sent at once.
+// into the next block, which may reach a peer after the commit. So those of large payloads are also sent at once.
 func NewSharedCheck(owner record.Owner, pool *mempool.Mempool, peers transport.Peers) *payload.SharedCheck {
-	check := payload.NewSharedCheck(owner, func(attestation payload.Attestation, isUrgent bool) {
+	check := payload.NewSharedCheck(owner, func(attestation payload.Attestation, signatureCount int) {
 		pool.QueueAttestation(attestation)
-		if isUrgent {
+		if signatureCount >= minAnnouncedSignatures {
 			transport.Broadcast(peers, kindAttestation, codec.Append(nil, &attestation))
 		}
 	})
