@@ -10,6 +10,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [architecture](architecture.md) | The main decisions, made before any code ran. |
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
 | [worker-votes](worker-votes.md) | Votes under delegated keys, and the other changes of the certificate's format. |
+| [revocation](revocation.md) | Revoking a worker or device while its owner's seat is down. |
 | [fallback](fallback.md) | What the seats no longer do for a job, and the budget of a job without a relay. |
 | [relays](relays.md) | Taking the owner's seat off a job's path. |
 | [epochs](epochs.md) | Changing keys, members and rules while the log runs. |

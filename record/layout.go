@@ -58,6 +58,7 @@ const (
 	TagCountedVote
 	TagSealKey
 	TagRelayBatch
+	TagRevocation
 )
 
 // version2Marker starts the body of a request, outcome or evidence of version 2. No body of version 1 starts with it.

@@ -121,7 +121,7 @@ func newEnrollCommand(role record.Role) *cobra.Command {
 
 func newRevokeCommand(role record.Role) *cobra.Command {
 	o := enrollOptions{request: operator.EnrollRequest{Role: role, Revoke: true}}
-	command := newCommand("revoke --config FILE (--name NAME | --csv FILE)", fmt.Sprintf("Revoke the keys of %ss", role), cobra.NoArgs, o.run)
+	command := newCommand("revoke --config FILE (--name NAME | --csv FILE)", fmt.Sprintf("Revoke the keys of %ss, also while the owner's seat is down", role), cobra.NoArgs, o.run)
 	o.registerFlags(command, "a CSV `FILE` with the column name")
 	return command
 }
@@ -136,10 +136,13 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	if _, err := waitForSeat(ctx, out, seatConfig, probeTimeout, isReady); err != nil {
-		return err
+	response, isHandled, err := o.revokeAtOtherSeats(ctx, out, seatConfig)
+	if !isHandled {
+		if _, err := waitForSeat(ctx, out, seatConfig, probeTimeout, isReady); err != nil {
+			return err
+		}
+		response, err = o.sendRequest(ctx, out, seatConfig)
 	}
-	response, err := o.sendRequest(ctx, out, seatConfig)
 	if err != nil {
 		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))
 	}

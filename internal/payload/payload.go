@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+--------------+
-//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | approvals | attestations |
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+--------------+
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------------+
+//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | approvals | revocations | attestations |
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -206,6 +206,8 @@ type Payload struct {
 	Evidence     []record.Evidence
 	// ApprovalChanges are the author's own.
 	ApprovalChanges []ApprovalChange
+	// Revocations are any owner's.
+	Revocations []SignedRevocation
 	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
 	Attestations []Attestation
 }
@@ -222,6 +224,7 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "relay batches", &p.RelayBatches, MaxRelayBatches, (*RelayBatch).Code)
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "approval changes", &p.ApprovalChanges, MaxApprovalChanges, (*ApprovalChange).Code)
+	codec.List(c, "revocations", &p.Revocations, MaxRevocations, (*SignedRevocation).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 }
 
@@ -252,7 +255,7 @@ func (p *Payload) CountSubmissions() int {
 
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence)+len(p.ApprovalChanges) == 0
+	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence)+len(p.ApprovalChanges)+len(p.Revocations) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

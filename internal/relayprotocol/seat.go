@@ -132,7 +132,7 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 }
 
 // ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations. A seat sends the last
-// five only to its own workers.
+// five only to its own workers, and *RevokedWorkers only to the others.
 func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
@@ -147,6 +147,8 @@ func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
 		message = new(Fleet)
 	case KindView:
 		message = new(View)
+	case KindRevokedWorkers:
+		message = new(RevokedWorkers)
 	case KindDeviceKeys:
 		message = new(DeviceKeys)
 	case KindKernels:

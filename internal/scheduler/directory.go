@@ -132,15 +132,21 @@ func (s *Scheduler) applyEnrollments(block *blockState) {
 			requests.ChargeUnits(budget.IgnoredEntryUnits)
 			continue
 		}
-		if key, known := s.findKey(enrollment.Principal); key == enrollment.Key {
-			requests.ChargeUnits(budget.IgnoredEntryUnits)
-		} else {
-			requests.ChargeUnits(1 + budget.KeyChangeUnits*countTrue(known))
-			s.enrollPrincipal(&enrollment)
-			s.output.emitRecord(&enrollment)
-		}
-		*s.findRevision(enrollment.Principal)++
+		s.acceptEnrollment(&enrollment)
 	}
+}
+
+// acceptEnrollment applies an enrollment that has passed its checks, at the expense of its owner.
+func (s *Scheduler) acceptEnrollment(enrollment *record.Enrollment) {
+	requests := &s.authors[enrollment.Principal.Owner].budget.Requests
+	if key, known := s.findKey(enrollment.Principal); key == enrollment.Key {
+		requests.ChargeUnits(budget.IgnoredEntryUnits)
+	} else {
+		requests.ChargeUnits(1 + budget.KeyChangeUnits*countTrue(known))
+		s.enrollPrincipal(enrollment)
+		s.output.emitRecord(enrollment)
+	}
+	*s.findRevision(enrollment.Principal)++
 }
 
 func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {

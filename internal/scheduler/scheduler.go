@@ -106,6 +106,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
 	s.readBlocks(commit.Blocks)
 	s.reserveResult()
+	s.forEachBlock((*Scheduler).applyRevocations)
 	s.forEachBlock((*Scheduler).applyEnrollments)
 	s.forEachBlock((*Scheduler).applyApprovalChanges)
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)

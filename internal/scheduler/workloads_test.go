@@ -23,6 +23,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"relay-batches":       runRelayBatches,
 	"relay-hedges":        runRelayHedges,
 	"relay-without-seats": runRelayWithoutSeats,
+	"revocations":         runRevocations,
 	"attacks":             runAttacks,
 	"flood":               runFlood,
 	"stragglers":          runStragglers,

@@ -28,6 +28,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/revocation"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
@@ -267,6 +268,11 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 		server.Handle(protocol, handler)
 	}
 	server.Handle(relayprotocol.SeatProtocol, s.carrier.ServeConn)
+	revocations := &revocation.Server{
+		Manifest: s.config.Manifest, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRevocation,
+		IsReady: func() bool { return s.monitor.getPhase() == operator.PhaseReady },
+	}
+	server.Handle(revocation.Protocol, revocations.ServeConn)
 	server.Handle(statesync.Protocol, statesync.NewServer(s.snapshots, s.ledger).ServeConn)
 	server.Handle(epochs.Protocol, s.serveProofs)
 	server.Handle(epochs.AddressProtocol, s.proofs.NewAddressHandler())

@@ -103,6 +103,7 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.carriers[seat] = carrierLink{}
+		w.setRevokedWorkersLocked(seat, nil)
 		w.relay.HandleDisconnect(w.getRelayTime(), seat)
 		w.performRelayEffectsLocked()
 	}()
@@ -232,6 +233,8 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 		for index := range *message {
 			w.relay.HandleAnswer(now, seat, &(*message)[index])
 		}
+	case *relayprotocol.RevokedWorkers:
+		w.setRevokedWorkersLocked(seat, *message)
 	case *relayprotocol.Clock:
 		w.relay.HandleClock(now, seat, message.TimeMs)
 	}
@@ -240,7 +243,7 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 	}
 	switch message := message.(type) {
 	case *relayprotocol.Fleet:
-		w.relay.Directory.SetFleet(message)
+		w.setFleetLocked(message)
 	case *relayprotocol.View:
 		w.relay.Directory.SetView(now, message)
 	case *relayprotocol.Kernels:

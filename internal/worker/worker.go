@@ -144,9 +144,10 @@ type worker struct {
 	// fleets is indexed by owner.
 	fleets [record.OwnerCount]cachedFleet
 
-	relay    *relay.Relay
-	replica  *relay.Replica
-	carriers [record.OwnerCount]carrierLink
+	relay        *relay.Relay
+	replica      *relay.Replica
+	carriers     [record.OwnerCount]carrierLink
+	fleetSources fleetSources
 	// relayTimerAt is when relayTimer fires, or 0.
 	relayTimer   *time.Timer
 	relayTimerAt time.Duration

@@ -33,8 +33,10 @@ const (
 	SweptJobsPerUnit = 4
 	EvidenceUnits    = 2000
 	ApprovalUnits    = 2000
-	JunkUnits        = 20_000
-	JunkEntryUnits   = 200
+	// RevocationUnits is what the author of a revocation pays. The revoking owner pays for the key changes.
+	RevocationUnits = 500
+	JunkUnits       = 20_000
+	JunkEntryUnits  = 200
 )
 
 // The bytes of an output beyond record.MaxOutputBytes have these prices.

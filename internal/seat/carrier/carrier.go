@@ -83,6 +83,8 @@ type link struct {
 	conn   *transport.Conn
 	worker record.WorkerID
 	key    record.PublicKey
+	// revoked is the last that was sent. It is guarded by Carrier.mutex.
+	revoked relayprotocol.RevokedWorkers
 }
 
 func (l *link) sendFrame(kind uint8, body []byte) {
@@ -149,6 +151,7 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 			c.sendDirectoryLocked(state, opened)
 		} else {
 			conn.GetLease().Authenticate(transport.Account(owner))
+			c.sendRevokedWorkersLocked(state, map[record.WorkerID]*link{opened.worker: opened})
 		}
 	})
 	return opened

@@ -82,6 +82,7 @@ func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
 		}
 	}
 	c.followKernelsLocked(state)
+	c.sendRevokedWorkersLocked(state, c.links)
 	c.sendChangeLocked(relayprotocol.KindFleet, &c.fleet, &fleet)
 	c.sendChangeLocked(relayprotocol.KindView, &c.view, &view)
 }

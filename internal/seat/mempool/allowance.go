@@ -62,6 +62,8 @@ func computeMaxUnits(entry codec.Value) int64 {
 		return budget.EvidenceUnits
 	case *payload.ApprovalChange:
 		return budget.ApprovalUnits
+	case *payload.SignedRevocation:
+		return budget.RevocationUnits
 	case *payload.Enrollment:
 		if entry.Revision > 0 {
 			return 1 + budget.KeyChangeUnits

@@ -141,6 +141,14 @@ func (p *Mempool) QueueApprovalChange(change payload.ApprovalChange) {
 	p.applyChange(func(q *queues) { q.approvalChanges = []payload.ApprovalChange{change} })
 }
 
+// QueueRevocation replaces a revocation of the same owner that is still queued. A lost one is not queued again.
+func (p *Mempool) QueueRevocation(signed payload.SignedRevocation) {
+	p.applyChange(func(q *queues) {
+		isReplaced := func(queued payload.SignedRevocation) bool { return queued.Revocation.Owner == signed.Revocation.Owner }
+		q.revocations = append(slices.DeleteFunc(q.revocations, isReplaced), signed)
+	})
+}
+
 // QueueEvidence adds evidence, unless some of its kind against the same owner is queued.
 func (p *Mempool) QueueEvidence(evidence *record.Evidence) {
 	p.applyChange(func(q *queues) {

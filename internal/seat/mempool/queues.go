@@ -25,6 +25,7 @@ type queues struct {
 	relayBatches    []payload.RelayBatch
 	attestations    []payload.Attestation
 	approvalChanges []payload.ApprovalChange
+	revocations     []payload.SignedRevocation
 	// largeVotes is indexed by the owner whose workers sent them.
 	largeVotes [record.OwnerCount]largeVotes
 
@@ -34,7 +35,7 @@ type queues struct {
 
 func (q *queues) hasEntries(allowed allowance) bool {
 	return allowed.voteUnits > 0 && (len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 || q.hasDueLargeVotes(allowed.clockMs)) ||
-		allowed.requestUnits > 0 && len(q.evidence)+len(q.approvalChanges)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
+		allowed.requestUnits > 0 && len(q.evidence)+len(q.approvalChanges)+len(q.revocations)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
 func (q *queues) findStatus(worker record.WorkerID) int {
@@ -68,6 +69,7 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	taken.votes = takeFront(&q.votes, payload.MaxVotes, fitsVotes)
 	taken.declines = takeFront(&q.declines, payload.MaxDeclines, fitsVotes)
 	taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fitsVotes)
+	taken.revocations = takeFront(&q.revocations, payload.MaxRevocations, fitsRequests)
 	enrollmentUnits := allowed.enrollmentUnits
 	taken.enrollments = takeFront(&q.enrollments, payload.MaxEnrollments, fitsUnits(&allowed.enrollmentUnits))
 	allowed.requestUnits -= enrollmentUnits - allowed.enrollmentUnits
@@ -102,7 +104,7 @@ func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
 		Votes: q.votes, RelayBatches: q.relayBatches, Attestations: q.attestations, ApprovalChanges: q.approvalChanges,
-		Submissions: make([]payload.Submission, len(q.submissions)),
+		Revocations: q.revocations, Submissions: make([]payload.Submission, len(q.submissions)),
 	}
 	for index := range q.statuses {
 		if status := &q.statuses[index]; status.Key != (record.PublicKey{}) {
