@@ -196,9 +196,7 @@ func (d *Device) storeChangedJobs() {
 		}
 	}
 	d.changedJobs = nil
-	home := d.home.worker
 	d.shard.mutex.Unlock()
-	d.directory.saveHome(home)
 	for _, h := range d.endedJobs {
 		delete(reports, h.localID)
 	}
@@ -280,8 +278,7 @@ func (d *Device) adoptOutbox(stored *outbox, added ...*Handle) {
 	d.tip = stored.getTip(id)
 	switch appended := !renumbered && len(previous) <= len(d.unacked) && slices.Equal(previous, d.unacked[:len(previous)]); {
 	case len(d.unacked) == 0:
-		d.setSentCount(0)
-		d.shard.cancelDeadline(&d.deadline)
+		d.stopSending()
 	case !appended:
 		d.restartSending()
 	case len(previous) < len(d.unacked):
@@ -299,6 +296,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy = nil, nil, 0, 0, 0, 0
+	h.needsSeat, h.hasGapAtRelay = false, false
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

@@ -64,9 +64,8 @@ type Options struct {
 	// ConnectionsPerSeat is the number of shards among which devices are divided. A shard connects to
 	// a seat only when it has a query for it. The default is one per 8 cores, and at least 1.
 	ConnectionsPerSeat int
-	// DirectUpload sends each input to all replicas instead of to the relay. It saves the relay's
-	// hop, about 16 ms for 5 MB, and is off because it triples the device's upload. Turn it on for large
-	// inputs on an uplink as fast as the workers'. See journal/relay-or-direct.md.
+	// DirectUpload submits to the seats, and sends each input to all replicas after its ack. It needs no worker of the own owner,
+	// and is off because it is slower and triples the upload. Turn it on only to bypass the relays. See journal/device-to-relay.md.
 	DirectUpload bool
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
 	// If it is nil or was made from another manifest value, the Client makes its own.
@@ -84,7 +83,8 @@ type Tracer = jobtrace.Exporter
 type Stats struct {
 	// Submissions counts the requests sent, resends included; Acks, the jobs that were acked.
 	Submissions, Acks uint64
-	// RelayedAcks counts the acks that came through a relay, and RelayFailovers the times that a device left its relay for the seats.
+	// RelayedAcks counts the acks that came through a relay, and RelayFailovers the times that a connection to a relay
+	// ended with open jobs, or that a device left its relays for the seats.
 	RelayedAcks, RelayFailovers uint64
 	// RelayMoves counts the times that a relay sent a device to a faster one.
 	RelayMoves uint64
@@ -106,7 +106,6 @@ type Client struct {
 	options  Options
 	network  transport.Network
 	verifier *certificate.Verifier
-	uploader *upload.Client
 	health   *seatHealth
 	recorder *jobtrace.Recorder
 	shards   []*shard
@@ -134,6 +133,8 @@ type Client struct {
 	devices map[record.DeviceID]*Device // nil after Close; guarded by mutex
 	// epochDirectories are those of the devices. The list only grows, and is guarded by mutex.
 	epochDirectories []string
+	// uploader is nil until a job uploads without a relay. It is guarded by mutex.
+	uploader *upload.Client
 	// unreachable holds the seats whose last dial failed. It is guarded by mutex, like lastEpochPoll.
 	unreachable   seatSet
 	lastEpochPoll *epochPoll
@@ -162,7 +163,6 @@ func New(m *manifest.Manifest, options Options) *Client {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.network, c.recorder = measuringNetwork{client: c}, jobtrace.NewRecorder(options.Tracer, 0)
-	c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
 	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {
 		c.readers[seat] = newServiceClient(m.Owners[seat].SeatAddress, c.newTransport(seat))
@@ -228,6 +228,15 @@ func (s *ownedSocket) Read(buffer []byte) (int, error) {
 func (s *ownedSocket) Close() error {
 	defer s.release()
 	return s.Conn.Close()
+}
+
+func (c *Client) getUploader() *upload.Client {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.uploader == nil {
+		c.uploader = upload.NewClient(upload.ClientOptions{Network: c.network})
+	}
+	return c.uploader
 }
 
 // getTime returns the monotonic time since New.
@@ -300,7 +309,9 @@ func (c *Client) shutDown() {
 		device.failAllJobs(ErrClosed)
 	}
 	c.cancel()
-	c.uploader.Close()
+	if c.uploader != nil { // The closed shards no longer create it.
+		c.uploader.Close()
+	}
 	c.goroutines.Wait()
 	for _, device := range devices {
 		unlock := device.lockOutbox()

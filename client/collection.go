@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -45,15 +46,11 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 			h.device.handleAck(h, seat, answer.Ack)
 		}
 		return
-	case deviceprotocol.AnswerRelay:
-		h.handleAnnouncement(seat, answer.Relay)
-		return
 	case deviceprotocol.AnswerExtension:
 		h.addReplicas(answer.Extension)
 		return
 	case deviceprotocol.AnswerOutcome:
 		h.judgeSeats(seat, sentAt, answer.Certificate)
-		h.judgeRelay()
 		h.endJob(newResult(answer.Certificate), nil)
 		return
 	case deviceprotocol.AnswerArchived:
@@ -76,15 +73,18 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 	}
 }
 
-// acceptAck starts the upload and the wait for the outcome.
+// acceptAck starts the upload and the wait for the outcome, unless a relay has the job.
 func (h *Handle) acceptAck(ack *record.Ack) {
 	h.ack, h.hint, h.voidProof, h.archivedBy, h.unauthorizedBy = ack, nil, nil, 0, 0
 	h.device.shard.ackedJobs[h] = struct{}{}
 	h.recordStep(jobtrace.Acked)
 	h.emitEvent(Event{Kind: EventAck, Ack: ack})
 	fireSignal(&h.acked)
-	h.reviewEarlyUpload()
-	h.device.getUplink().recordAck(&h.load)
+	if h.relayed != nil {
+		h.collection.dueAt = h.device.shard.now + h.relayed.Cost
+		return
+	}
+	h.device.getSendWindow().addInput(h)
 	h.scheduleOutcomeTimeout()
 	h.startUpload()
 }
@@ -189,17 +189,13 @@ func (h *Handle) collectElsewhere() {
 	}
 }
 
-// handleDeadline runs when the relay is slow to answer, when the outcome is overdue, and then each
-// overdueInterval.
+// handleDeadline runs when the outcome is overdue, and then each overdueInterval.
 func (h *Handle) handleDeadline() {
 	s, state := h.device.shard, &h.collection
-	if h.uploads.awaitingRelay {
-		h.hedgeUpload()
-		h.scheduleOutcomeTimeout()
-		return
+	if h.uploads.isSuperseded {
+		h.resumeAtRelay()
 	}
-	if h.isStreamingToRelay() {
-		h.startPathProbe()
+	if h.uploads.firstDuration == 0 && slices.ContainsFunc(h.uploads.transfers, h.isOnTime) {
 		h.scheduleOutcomeTimeout()
 		return
 	}
@@ -213,10 +209,7 @@ func (h *Handle) handleDeadline() {
 		h.collectElsewhere()
 	}
 	if h.mayReoffer() {
-		h.startReoffers()
-	}
-	if h.hasLongestPrefixAtRelay() {
-		h.resumeAtRelay()
+		h.startOffers()
 	}
 	s.scheduleDeadline(&h.deadline, interval)
 }

@@ -27,8 +27,6 @@ type Device struct {
 	identity Identity
 	id       record.DeviceID
 	route    route
-	home     homeState
-	relay    relayRoute
 	// lastSubmission is nil, or is closed once the last call of startInOrder has returned.
 	lastSubmission atomic.Pointer[chan struct{}]
 
@@ -58,6 +56,7 @@ type Device struct {
 	// changedJobs wait for storeChangedJobs. It is nil unless a goroutine is about to call that.
 	changedJobs map[*Handle]struct{}
 	sharedJobs
+	relay relayState
 
 	state       sendState
 	seat        record.Owner
@@ -92,7 +91,7 @@ func (c *Client) OpenDevice(ctx context.Context, directory string) (*Device, err
 	if err != nil {
 		return nil, err
 	}
-	d.restoreHome(stored.loadHome())
+	d.restoreRelays(stored.loadRelays())
 	if state.head.sequence > 0 || len(state.entries) > 0 {
 		return d, nil
 	}
@@ -393,7 +392,6 @@ func (d *Device) failAllJobs(err error) {
 	for h := range d.shard.ackedJobs {
 		h.endJob(nil, err)
 	}
+	d.stopSending()
 	d.unacked = nil
-	d.setSentCount(0)
-	d.shard.cancelDeadline(&d.deadline)
 }

@@ -8,18 +8,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	outboxDirectoryName = "outbox"
 	stateFileName       = "state"
-	homeFileName        = "home"
+	relaysFileName      = "relays"
 	lockHolderFileName  = "lock-holder"
 	inputExtension      = ".input"
 	// fileVersion is that of all files but the state, and of the state of releases up to 06d8b20. That of 392890d has version 2.
@@ -43,8 +45,8 @@ const (
 type outboxDirectory struct {
 	files            fileSystem
 	path, failedPath string
-	// homePath is beside the outbox, and holds version (1) | endpoint | SHA-256 (32).
-	homePath string
+	// relaysPath is beside the outbox, and holds version (1) | relays | SHA-256 (32).
+	relaysPath string
 	// created is true once this process has made path durable.
 	created bool
 	// checksumPrefix keeps the state of another device or consortium from being used.
@@ -59,8 +61,6 @@ type outboxDirectory struct {
 	lockHolderPath string
 	role           senderRole
 	senderPath     string
-	// storedHome is what this process last read from the home file, or wrote to it.
-	storedHome record.Endpoint
 }
 
 func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, device record.DeviceID) *outboxDirectory {
@@ -68,7 +68,7 @@ func newOutboxDirectory(deviceDirectory string, consortium record.ConsortiumID, 
 		path:           filepath.Join(deviceDirectory, outboxDirectoryName),
 		files:          osFileSystem{},
 		failedPath:     filepath.Join(deviceDirectory, failedDirectoryName),
-		homePath:       filepath.Join(deviceDirectory, homeFileName),
+		relaysPath:     filepath.Join(deviceDirectory, relaysFileName),
 		checksumPrefix: codec.Append(consortium[:], &device),
 		claimed:        map[uint64]bool{},
 		claimsPath:     filepath.Join(deviceDirectory, claimsFileName),
@@ -138,21 +138,18 @@ func (o *outboxDirectory) writeUnsyncedFile(path string, value codec.Value) {
 	}
 }
 
-// loadHome returns the home worker of the previous process, or nil.
-func (o *outboxDirectory) loadHome() *record.Endpoint {
-	home := new(record.Endpoint)
-	if found, err := o.loadFile(o.homePath, home); found && err == nil {
-		o.storedHome = *home
-		return home
+// loadRelays returns the relays of the previous process, with the one that it used first. Like saveRelays, it needs no lock.
+func (o *outboxDirectory) loadRelays() (relays relayprotocol.RelayList) {
+	content, _ := os.ReadFile(o.relaysPath) // Without it, the device asks a seat.
+	if _, err := o.decodeFile(content, &relays); err != nil {
+		return nil
 	}
-	return nil
+	return relays
 }
 
-// saveHome does nothing if home is nil or unchanged.
-func (o *outboxDirectory) saveHome(home *record.Endpoint) {
-	if home != nil && *home != o.storedHome {
-		o.storedHome = *home
-		o.writeUnsyncedFile(o.homePath, home)
+func (o *outboxDirectory) saveRelays(relays relayprotocol.RelayList) {
+	if !slices.Equal(relays, o.loadRelays()) {
+		o.writeUnsyncedFile(o.relaysPath, &relays)
 	}
 }
 

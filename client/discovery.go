@@ -28,7 +28,7 @@ func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	ownWait, endOwnWait := c.withTimeout(ctx, initialTimeout/2)
+	ownWait, endOwnWait := c.withTimeout(ctx, initialTimeout)
 	defer endOwnWait()
 	query, replies := relayprotocol.RelayQuery{Owner: owner, Seed: rand.Uint32()}, make(chan relayReply, record.OwnerCount)
 	for seat := range record.Owner(record.OwnerCount) {
@@ -40,18 +40,21 @@ func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error
 		})
 	}
 	var lists [][]record.Endpoint
+	var emptyCount int
 	for range record.OwnerCount {
 		switch reply := <-replies; {
 		case reply.err == nil && reply.seat == owner:
 			cancel()
 			return reply.relays, nil
 		case reply.err == nil:
-			lists = append(lists, reply.relays)
+			if lists = append(lists, reply.relays); len(reply.relays) == 0 {
+				emptyCount++
+			}
 		default:
 			err = reply.err
 			endOwnWait()
 		}
-		if agreed := listAgreedRelays(lists); len(agreed) > 0 || len(lists) > record.VoteQuorum {
+		if agreed := listAgreedRelays(lists); len(agreed) > 0 || emptyCount >= record.VoteQuorum || len(lists) >= record.Quorum {
 			return agreed, nil
 		}
 	}

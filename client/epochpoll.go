@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -123,6 +124,25 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
+	return nil
+}
+
+var errUnprovenEpoch = errors.New("the seats do not prove the epoch that a relay has named")
+
+// fetchEpoch polls the seats unless the client knows epoch, which a relay has named. A running poll may be older than that epoch.
+func (c *Client) fetchEpoch(epoch uint32) error {
+	for pollCount := 0; c.GetManifest().Epoch < epoch; pollCount++ {
+		if pollCount == 2 {
+			return errUnprovenEpoch
+		}
+		poll := c.startEpochPoll(0)
+		for known := c.GetManifest(); known.Epoch < epoch && poll.run.Err() == nil; known = c.GetManifest() {
+			select {
+			case <-known.Superseded():
+			case <-poll.run.Done():
+			}
+		}
+	}
 	return nil
 }
 

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
-
-	"github.com/kaldmark-port/tallyport/internal/upload"
 )
 
 const (
@@ -47,27 +44,6 @@ func (e *latencyEstimate) computeTimeout() time.Duration {
 	return min(timeoutMargin+timeoutFactor*e.value, maxTimeout)
 }
 
-// uplinkEstimate bounds the uplink's time per byte from above. It falls to a smaller sample at once,
-// and rises by at most its own value per decayTime, so a slow worker does not look like a slow uplink.
-type uplinkEstimate struct {
-	// nsPerByte is 0 before the first sample.
-	nsPerByte float64
-	updatedAt time.Duration
-}
-
-func (e *uplinkEstimate) addSample(byteCount int, duration, now time.Duration) {
-	sample := float64(duration) / float64(max(byteCount, 1))
-	if e.nsPerByte != 0 {
-		sample = min(sample, e.nsPerByte*(1+float64(max(now-e.updatedAt, 0))/float64(decayTime)))
-	}
-	e.nsPerByte, e.updatedAt = min(sample, float64(upload.MaxTimePerByte)), max(e.updatedAt, now)
-}
-
-// computeDuration assumes the slowest supported uplink until the first sample.
-func (e *uplinkEstimate) computeDuration(byteCount int) time.Duration {
-	return time.Duration(float64(byteCount) * cmp.Or(e.nsPerByte, float64(upload.MaxTimePerByte)))
-}
-
 // budgetKind names a class of repeated work. Each has its own budget, so none starves another.
 type budgetKind int
 
@@ -78,7 +54,7 @@ const (
 	budgetRetries
 	// budgetBusyRetries is a further one for the few devices that hold most of the waiting jobs.
 	budgetBusyRetries
-	// budgetHedges is for overdue collections and uploads.
+	// budgetHedges is for overdue collections.
 	budgetHedges
 	// budgetReoffers is for offering an input that its relay has confirmed.
 	budgetReoffers

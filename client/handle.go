@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/sender"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -41,22 +42,24 @@ type Handle struct {
 	request  *record.Request // replaced, never modified
 	digest   record.Digest
 	watches  [record.OwnerCount]watch
-	// queuedAt is when the job first waited for its ack. firstSentAt is 0 until it is sent.
-	queuedAt, firstSentAt time.Duration
+	// queuedAt is when the job first waited for its ack.
+	queuedAt time.Duration
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.
 	voidProof                                    *record.Ack
 	archivedBy, unknownTo, unauthorizedBy, gapBy seatSet
-	refusalReported, awaitsResend                bool
+	refusalReported                              bool
 	// oldProofFrom maps each checkpoint from before firstEpoch to the seats that sent a proof with it.
 	oldProofFrom map[record.Checkpoint]seatSet
 	// provenBy holds those of these seats whose proofs were of this request. They do not deny it.
 	provenBy seatSet
 	// isInputUnread is true while the stored input gives a read error.
 	isInputUnread bool
-	// hasReachedSeat is true once a seat's link has queued the request.
-	hasReachedSeat bool
+	// needsSeat is true once a relay has passed on an answer that only the seats can resolve, and hasGapAtRelay after its first gap.
+	needsSeat, hasGapAtRelay bool
+	// isInWindow is true while the input counts in the sendWindow.
+	isInWindow bool
 	// isAwaited is true once a caller has the handle.
 	isAwaited bool
 	// lostPrevious is that of the job's outboxEntry.
@@ -76,18 +79,14 @@ type Handle struct {
 
 	collection collection
 	uploads    uploadState
-	relayed    relayedJob
-	// statedHome is the home that the last submission to the own seat named, and hasRelay whether that seat has
-	// answered it with a relay. hasUsedHome keeps a resubmission from uploading at once again.
-	statedHome            *record.Endpoint
-	hasRelay, hasUsedHome bool
-	load                  inputLoad
-	deadline              deadline
+	// relayed is nil unless the sender.Sender has the job.
+	relayed  *sender.Job
+	deadline deadline
 }
 
 func (d *Device) newHandle(request *record.Request, input []byte, observer func(Event)) *Handle {
 	h := &Handle{device: d, request: request, input: input, observer: observer, firstEpoch: d.shard.client.GetManifest().Epoch, createdAt: time.Now()}
-	h.deadline.target, h.load = h, inputLoad{device: d, inputBytes: int(request.InputBytes)}
+	h.deadline.target = h
 	return h
 }
 
@@ -184,10 +183,15 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	}
 	refusal := &RefusedError{JobID: h.request.JobID, RetryAfter: defaultRetryAfter, Reason: "no seat has answered", cause: cause}
 	last := h.device.lastRefusal
-	if last == nil && h.firstSentAt == 0 {
-		if last = refusalOfBusyUplink; h.device.getSendWindow().isFull() {
-			last = refusalOfFullWindow
-		}
+	switch {
+	case last != nil:
+	case h.device.state == stateRelaying && h.device.relay.IsUploading():
+		last = refusalOfBusyUplink
+	case h.device.state == stateRelaying || h.isInWindow:
+	case h.device.getSendWindow().isFull():
+		last = refusalOfFullWindow
+	default:
+		last = refusalOfBusyUplink
 	}
 	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
@@ -261,7 +265,7 @@ func (h *Handle) endJob(result *Result, err error) {
 	} else if !h.isProxy {
 		device.shard.cancelDeadline(&h.deadline)
 		device.shard.cancelWatches(h)
-		h.endUploads(h.failure == nil)
+		h.cancelUploads()
 		delete(device.shard.ackedJobs, h)
 	}
 }

@@ -74,11 +74,9 @@ type seatHealth struct {
 
 	mutex sync.Mutex
 	// The rest is guarded by mutex.
-	seats  [record.OwnerCount]seatState
-	relays [record.OwnerCount]relayState
+	seats [record.OwnerCount]seatState
 	// outcomeDelay is the time from an upload to the outcome, less the job's cost.
-	outcomeDelay, uploadLatency latencyEstimate
-	uplink                      uplinkEstimate
+	outcomeDelay latencyEstimate
 	// overloadedUntil is how long, by device owner, a single seat's refusal is believed.
 	overloadedUntil [record.OwnerCount]time.Duration
 	ackCount        uint64
@@ -229,24 +227,6 @@ func (h *seatHealth) getTimeout(estimate *latencyEstimate) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return estimate.computeTimeout()
-}
-
-// recordUpload learns from a confirmed transfer of inputBytes.
-func (h *seatHealth) recordUpload(inputBytes int, duration, now time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.uplink.addSample(inputBytes, duration, now)
-	if inputBytes <= maxHedgedInputBytes {
-		h.uploadLatency.addSample(duration, now)
-	}
-}
-
-// getUploadTimeout returns how long a relay may take to confirm a small input. A hedge before the
-// input can have arrived would only divide the uplink by three.
-func (h *seatHealth) getUploadTimeout(inputBytes int) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return max(h.uploadLatency.computeTimeout(), timeoutMargin+coldRoundTrips*h.roundTrip.get()) + h.uplink.computeDuration(inputBytes)*3/2
 }
 
 // checkOverloaded extends the overload of owner's devices to until, and reports whether it lasts.

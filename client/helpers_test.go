@@ -27,6 +27,8 @@ type fixture struct {
 	t        testing.TB
 	client   *client.Client
 	jobCount int
+	// relays is empty unless the test has started some. The devices then use the seats.
+	relays []*deviceapitest.Relay
 }
 
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {

@@ -13,7 +13,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -43,7 +42,6 @@ type outgoingQuery struct {
 	request   *record.Request
 	digest    record.Digest
 	ackHeight uint64
-	uplink    placement.Uplink
 }
 
 // link is one shard's stream to one seat. It connects when it has a query. When the stream ends, so
@@ -186,8 +184,8 @@ func runInChunks(count int, process func(index int)) {
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
 	query := deviceprotocol.Query{Kind: outgoing.kind, Tag: outgoing.tag}
 	switch m := l.shard.client.manifest; outgoing.kind {
-	case deviceprotocol.QuerySubmit, deviceprotocol.QuerySubmitFromHome:
-		query.Request, query.Uplink = outgoing.request, outgoing.uplink
+	case deviceprotocol.QuerySubmit:
+		query.Request = outgoing.request
 		query.Signature = m.ID().Sign(outgoing.device.identity.Key, &record.Submission{RequestDigest: outgoing.digest, EntrySeat: l.seat})
 	case deviceprotocol.QueryCollect:
 		query.JobID, query.AckHeight, query.Principal = outgoing.request.JobID, outgoing.ackHeight, outgoing.device.identity.Principal

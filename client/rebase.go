@@ -22,8 +22,7 @@ const (
 // the shard's mutex.
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
-	d.setSentCount(0)
-	d.shard.cancelDeadline(&d.deadline)
+	d.stopSending()
 	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived()}
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {

@@ -6,254 +6,286 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
-	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/sender"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file takes a device's jobs through its relay. After anything but an ack, an extension, a refusal,
-// an outcome or another relay's address, the device continues at the seats. Its methods are called with the shard's mutex held.
+// This file gives a device's jobs to the sender.Sender of its owner, and performs that one's effects. Its methods are called with the
+// shard's mutex held, unless they take it.
 
-const (
-	// A device has at most maxRelayedJobs without an ack, and sends no further one while their inputs have maxRelayedBytes.
-	maxRelayedJobs  = 256
-	maxRelayedBytes = upload.CreditBytes
-	// relayAckTimeout, plus the round trip, runs from the relay's confirmation of the input. It lets the relay replace two seats.
-	relayAckTimeout = 500 * time.Millisecond
-	// relayRetryDelay, with jitter, is how long a device stays at the seats.
-	relayRetryDelay = time.Second
-)
-
-// finalRefusals are the reasons with which a relay passes on what only the seats can resolve.
-var finalRefusals = []string{"the seats did not take the request", "the job has ended", "the device's key was replaced"}
-
-// relayRoute is a device's use of its relay.
-type relayRoute struct {
-	// link is nil unless the state is stateRelaying. It has the first sentCount unacked requests, with sentBytes of input.
-	link                 *relayLink
-	sentCount, sentBytes int
-	retryAt              time.Duration
-	// isRefused is true during the wait for a retry-after.
-	isRefused bool
-}
-
-// relayedJob is a job's subscription at a relay.
-type relayedJob struct {
-	// link is nil if there is none.
-	link         *relayLink
-	tag          uint32
-	transfer     *upload.Transfer
-	hasDelivered bool
-}
-
-// mayRelay is false for a request that may be in the log, and so may have its input at other workers.
-func (h *Handle) mayRelay() bool {
-	return !h.hasReachedSeat && !h.resumed && h.hasInput() && h.ack == nil && !h.ended
-}
-
-// relayPool is what a shard knows of one owner's relays.
+// relayPool is a shard's Sender for one owner.
 type relayPool struct {
-	relays []record.Endpoint
-	// waiting is not empty while the seats are asked. They are not asked again before retryAt.
-	waiting []*Device
-	retryAt time.Duration
-	// isEmpty is true if they listed none. Devices then do not wait for the next answer.
-	isEmpty bool
+	*sender.Sender
+	shard    *shard
+	owner    record.Owner
+	deadline deadline
 }
 
-// startRelaying reports whether the unacked requests go to a relay. The processes that share a directory upload
-// each other's inputs only through the seats.
-func (d *Device) startRelaying() bool {
-	s, pool := d.shard, &d.shard.relayPools[d.id.Owner]
-	if s.client.options.DirectUpload || d.directory != nil || s.now < d.relay.retryAt || !d.unacked[0].mayRelay() {
-		return false
-	}
-	if d.home.worker == nil && len(pool.relays) > 0 {
-		d.home.worker = new(pool.relays[rand.N(len(pool.relays))])
-	} else if pool.isEmpty {
-		if s.now >= pool.retryAt {
-			pool.retryAt = s.now + handshakeTimeout
-			s.startGoroutine(func() { s.discoverRelays(d.id.Owner) })
-		}
-		return false
-	}
-	d.setSentCount(0)
-	s.cancelDeadline(&d.deadline)
-	if len(pool.relays) == 0 {
-		if d.state, pool.waiting = stateDiscovering, append(pool.waiting, d); len(pool.waiting) == 1 {
-			s.startGoroutine(func() { s.discoverRelays(d.id.Owner) })
-		}
-		return true
-	}
-	d.state, d.relay = stateRelaying, relayRoute{link: s.getRelayLink(*d.home.worker)}
-	d.sendToRelay()
-	return true
+// relayState is a device's use of its relays.
+type relayState struct {
+	sender.Device
+	// submittedCount is how many of the unacked jobs the Sender has.
+	submittedCount int
+	// authorizedLink is the last link on which the relay has taken a request of the device.
+	authorizedLink *sender.Link
+	// stored is the first relay of the directory's file, or zero.
+	stored record.Endpoint
 }
 
-// discoverRelays takes the shard's mutex.
-func (s *shard) discoverRelays(owner record.Owner) {
-	relays, _ := s.client.fetchRelays(owner) // The seats' streams report the error.
-	s.lock()
-	defer s.unlock()
-	waiting := s.relayPools[owner].waiting
-	s.relayPools[owner] = relayPool{relays: relays, isEmpty: len(relays) == 0, retryAt: s.now + time.Minute}
-	for _, d := range waiting {
-		if d.state == stateDiscovering && len(d.unacked) > 0 {
-			d.restartSending()
-		}
+func (d *Device) getRelayPool() *relayPool {
+	s, owner := d.shard, d.id.Owner
+	if s.relayPools[owner] == nil {
+		pool := &relayPool{Sender: sender.New(rand.Uint64()), shard: s, owner: owner}
+		pool.deadline.target, s.relayPools[owner] = pool, pool
 	}
+	return s.relayPools[owner]
 }
 
-// waitAfterRefusal withdraws the unacked requests, which the relay gets again after the retry-after.
-func (d *Device) waitAfterRefusal(answer *deviceprotocol.Answer) {
-	for _, h := range d.unacked {
-		if h.ack == nil {
-			h.cancelRelayedJob()
-		}
-	}
-	d.relay = relayRoute{link: d.relay.link, isRefused: true}
-	d.lastRefusal = &hint{kind: answer.Kind, reason: sanitizeText(answer.Reason), retryAfter: min(time.Duration(answer.RetryAfterMs)*time.Millisecond, maxRetryAfter)}
-	d.shard.stats.Refusals++
-	d.reportRefusal()
-	d.shard.scheduleDeadline(&d.deadline, addJitter(min(max(d.lastRefusal.retryAfter, minRetryDelay), maxRetryDelay*2/3)))
+// getSenderTime is never zero, which a Sender takes for an unset time.
+func (s *shard) getSenderTime() time.Duration { return s.now + 1 }
+
+func (d *Device) hasRelays() bool {
+	return !d.shard.client.options.DirectUpload && d.getRelayPool().CheckRelays(d.shard.getSenderTime())
 }
 
-func (d *Device) handleRelayDeadline() {
-	if !d.relay.isRefused {
-		d.leaveRelay()
-		return
-	}
-	d.relay = relayRoute{link: d.shard.getRelayLink(d.relay.link.endpoint)}
-	d.sendToRelay()
-}
+// mayRelay is false for a request that must take its sequence without its input, or that only the seats can answer.
+func (h *Handle) mayRelay() bool { return h.hasInput() && !h.needsSeat }
 
-// sendToRelay moves to a new home once the earlier relay has no request without an ack, which keeps the order.
-func (d *Device) sendToRelay() {
-	if d.relay.isRefused {
-		return
-	}
-	if home := d.home.worker; home != nil && *home != d.relay.link.endpoint {
-		if d.relay.sentCount > 0 {
-			return
-		}
-		d.relay.link = d.shard.getRelayLink(*home)
-	}
-	for route := &d.relay; route.sentCount < min(len(d.unacked), maxRelayedJobs) && route.sentBytes < maxRelayedBytes; route.sentCount++ {
-		h := d.unacked[route.sentCount]
-		if h.ack != nil {
-			route.sentBytes += int(h.request.InputBytes)
+// submitToRelay hands the Sender further jobs, and stops before one that needs a seat. That goes there once it is the oldest.
+func (d *Device) submitToRelay() {
+	s := d.shard
+	for state := &d.relay; state.submittedCount < min(len(d.unacked), 2*sender.MaxUnackedJobs); state.submittedCount++ {
+		h := d.unacked[state.submittedCount]
+		if h.ack != nil || h.ended {
 			continue
 		} else if !h.mayRelay() {
-			d.leaveRelay()
-			return
+			break
 		}
-		route.sentBytes += len(h.input)
-		h.firstSentAt = d.shard.now + 1
-		h.recordStep(jobtrace.RequestSent)
-		d.shard.stats.Submissions++
-		d.shard.stats.Uploads++
-		route.link.addJob(h)
+		s.cancelWatches(h)
+		h.relayed = &sender.Job{Value: h, InputBytes: len(h.input), Cost: time.Duration(h.request.CostMs) * time.Millisecond}
+		if state.Value = d; h.resumed {
+			h.relayed.PartlyUploadedTo = state.stored
+		}
+		d.getRelayPool().Submit(s.getSenderTime(), &state.Device, h.relayed)
+	}
+	if d.relay.submittedCount == 0 {
+		d.restartSending()
 	}
 }
 
-func (r *relayRoute) removeOldest(h *Handle) {
-	if r.sentCount > 0 {
-		r.sentCount, r.sentBytes = r.sentCount-1, r.sentBytes-int(h.request.InputBytes)
-	}
-}
-
-// advanceRelaying follows the removal of the oldest unacked requests.
-func (d *Device) advanceRelaying() {
-	if d.shard.cancelDeadline(&d.deadline); len(d.unacked) == 0 {
-		d.state, d.relay, d.unacked = stateSending, relayRoute{}, nil
+// withdrawFromRelay takes the unacked jobs back from the Sender.
+func (d *Device) withdrawFromRelay() {
+	if d.relay.submittedCount == 0 {
 		return
 	}
-	d.relay.isRefused = false
-	d.awaitRelayAck()
-	d.sendToRelay()
-}
-
-// awaitRelayAck starts the timeout once the relay has the oldest request's input. Until then the transfer has its own.
-func (d *Device) awaitRelayAck() {
-	if d.state == stateRelaying && d.deadline.position == 0 && d.unacked[0].relayed.hasDelivered {
-		d.shard.scheduleDeadline(&d.deadline, relayAckTimeout+d.shard.client.roundTrip.get())
-	}
-}
-
-// leaveRelay sends the unacked requests to the seats.
-func (d *Device) leaveRelay() {
-	if d.state != stateRelaying {
-		return
-	}
+	d.getRelayPool().Withdraw(d.shard.getSenderTime(), &d.relay.Device)
 	for _, h := range d.unacked {
 		if h.ack == nil {
-			h.cancelRelayedJob()
+			h.relayed = nil
 		}
 	}
-	d.shard.stats.RelayFailovers++
-	d.state, d.relay = stateSending, relayRoute{retryAt: d.shard.now + addJitter(relayRetryDelay)}
-	d.shard.cancelDeadline(&d.deadline)
+	d.relay.submittedCount = 0
+}
+
+func (h *Handle) finishRelayedJob() {
+	if h.relayed != nil {
+		h.device.getRelayPool().Finish(h.device.shard.getSenderTime(), h.relayed)
+		h.relayed = nil
+	}
+}
+
+// findHandle returns nil unless the handle of j, which may be nil, still has that job.
+func findHandle(j *sender.Job) *Handle {
+	if j != nil && j.Value.(*Handle).relayed == j {
+		return j.Value.(*Handle)
+	}
+	return nil
+}
+
+// performEffects precedes each release of the shard's mutex.
+func (p *relayPool) performEffects() {
+	s := p.shard
+	for effect := p.TakeEffect(); effect != nil; effect = p.TakeEffect() {
+		switch effect := effect.(type) {
+		case sender.Discover:
+			s.startGoroutine(p.discoverRelays)
+		case sender.Connect:
+			p.connectLink(effect.Link)
+		case sender.Disconnect:
+			if getRelayLink(effect.Link).cancel(); effect.HasFailed {
+				s.stats.RelayFailovers++
+			}
+		case sender.Ping:
+			getRelayLink(effect.Link).queueMessage(relayMessage{kind: relayprotocol.DevicePing})
+		case sender.Cancel:
+			getRelayLink(effect.Link).queueMessage(relayMessage{kind: relayprotocol.DeviceCancel, tag: effect.Tag})
+		case sender.SendRequest:
+			if h := findHandle(effect.Job); h != nil {
+				h.sendToRelay(effect)
+			}
+		case sender.SendInput:
+			if h := findHandle(effect.Job); h != nil {
+				s.stats.Uploads++
+				getRelayLink(effect.Link).queueInput(effect.Tag, h.digest, h.input, effect.IsResumed)
+			}
+		case sender.UseSeats:
+			effect.Device.Value.(*Device).leaveRelays()
+		case sender.Escalate:
+			if h := findHandle(effect.Job); h != nil {
+				h.escalateToSeats()
+			}
+		}
+	}
+	// An early timer costs less than moving it for each job.
+	if dueAt := p.GetNextDeadline(); dueAt != 0 && (p.deadline.position == 0 || dueAt < p.deadline.at) {
+		s.scheduleDeadline(&p.deadline, max(dueAt-s.now, 1))
+	}
+}
+
+func (p *relayPool) handleDeadline() {
+	p.reportArrivals()
+	p.HandleDeadlines(p.shard.getSenderTime())
+}
+
+// reportArrivals tells the Sender of the frames that are still being read or verified.
+func (p *relayPool) reportArrivals() {
+	for _, link := range p.ListLinks() {
+		if l, isDialed := link.Value.(*relayLink); isDialed && l.takeArrival() {
+			p.HandleHeard(p.shard.getSenderTime(), link)
+		}
+	}
+}
+
+// discoverRelays takes the mutex.
+func (p *relayPool) discoverRelays() {
+	relays, err := p.shard.client.fetchRelays(p.owner)
+	p.shard.lock()
+	defer p.shard.unlock()
+	p.reportArrivals()
+	p.HandleDiscovery(p.shard.getSenderTime(), relays, err == nil)
+}
+
+func (h *Handle) sendToRelay(effect sender.SendRequest) {
+	d := h.device
+	message := relayMessage{kind: relayprotocol.DeviceResubmit, tag: effect.Tag, device: d, subject: subject{h.request, h.digest}}
+	if message.needsAuthorization = d.relay.authorizedLink != effect.Link; !effect.IsAcked {
+		message.kind = relayprotocol.DeviceSubmit
+		h.recordStep(jobtrace.RequestSent)
+		d.shard.stats.Submissions++
+	}
+	getRelayLink(effect.Link).queueMessage(message)
+}
+
+// leaveRelays follows sender.UseSeats. The device may have restarted since.
+func (d *Device) leaveRelays() {
+	if d.state != stateRelaying || len(d.unacked) == 0 {
+		return
+	}
+	if len(d.getRelayPool().ListRelays()) > 0 {
+		d.shard.stats.RelayFailovers++
+	}
+	d.unacked[0].needsSeat = d.hasRelays()
 	d.restartSending()
 }
 
-func (h *Handle) cancelRelayedJob() {
-	if job := h.relayed; job.link != nil {
-		h.forgetRelayedJob()
-		job.link.queueMessage(relayMessage{tag: job.tag})
+// escalateToSeats starts the wait that an ack from a seat starts. If a relay has the input, the offers wait until the outcome is overdue.
+func (h *Handle) escalateToSeats() {
+	if h.uploads.relayHoldsInput = h.relayed.IsDelivered(); !h.uploads.relayHoldsInput {
+		h.startOffers()
+	}
+	h.collectElsewhere()
+	h.device.shard.scheduleDeadline(&h.deadline, overdueInterval)
+}
+
+// recordRelayProgress takes the bytes that the job's relay has confirmed on link.
+func (h *Handle) recordRelayProgress(link *sender.Link, confirmedBytes int) {
+	d := h.device
+	if d.relay.authorizedLink != link {
+		d.relay.authorizedLink = link
+		d.storeRelays(link.Relay)
+	}
+	if d.getRelayPool().HandleProgress(d.shard.getSenderTime(), h.relayed, confirmedBytes) && len(h.input) > sender.MaxInlineBytes {
+		h.emitEvent(Event{Kind: EventUpload, UploadedBytes: confirmedBytes, InputBytes: len(h.input)})
 	}
 }
 
-func (h *Handle) forgetRelayedJob() {
-	if h.relayed.transfer != nil {
-		h.relayed.transfer.Cancel()
-	}
-	delete(h.relayed.link.jobs, h.relayed.tag)
-	h.relayed = relayedJob{}
+// mayTrustRelay reports whether the job can rely on the checkpoint of a verified proof. Only seats can vouch for other ones.
+func (h *Handle) mayTrustRelay(checkpoint *record.Checkpoint) bool {
+	return checkpoint != nil && (checkpoint.Epoch >= h.firstEpoch || h.resumed) && !epochs.IsForgeable(h.device.shard.client.GetManifest(), checkpoint)
 }
 
-// handleRelayLoss follows the end of the job's subscription without an outcome.
-func (h *Handle) handleRelayLoss() {
-	if h.cancelRelayedJob(); h.ack == nil {
-		h.device.leaveRelay()
-	} else if !h.ended && h.listWatchedSeats() == 0 {
-		h.collectElsewhere()
-	}
-}
-
-// applyRelayAnswer takes a verified answer. Only seats can vouch for a proof from an earlier epoch.
+// applyRelayAnswer takes a verified answer.
 func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
-	checkpoint := answer.GetCheckpoint()
-	switch isCurrent := checkpoint != nil && checkpoint.Epoch == h.device.shard.client.GetManifest().Epoch; {
-	case isCurrent && answer.Kind == deviceprotocol.AnswerAck && h.ack == nil:
+	d, s := h.device, h.device.shard
+	pool, now := d.getRelayPool(), s.getSenderTime()
+	switch isProven := h.mayTrustRelay(answer.GetCheckpoint()); {
+	case answer.Kind == deviceprotocol.AnswerAck && h.ack != nil:
+	case answer.Kind == deviceprotocol.AnswerAck && isProven:
 		h.acceptRelayedAck(answer.Ack)
-	case isCurrent && answer.Kind == deviceprotocol.AnswerExtension && h.ack != nil:
+	case answer.Kind == deviceprotocol.AnswerExtension && isProven && h.ack != nil:
 		h.addReplicas(answer.Extension)
-	case isCurrent && answer.Kind == deviceprotocol.AnswerOutcome && h.ack != nil:
-		h.forgetRelayedJob()
+	case answer.Kind == deviceprotocol.AnswerOutcome && isProven && h.ack != nil:
+		pool.HandleOutcome(now, h.relayed)
 		h.recordOutcomeDelay(answer.Certificate)
 		h.endJob(newResult(answer.Certificate), nil)
-	case answer.Kind == deviceprotocol.AnswerRelay && h.device.findManifest().Owners[h.device.id.Owner].ValidateWorkerAddress(answer.Relay.Address) == nil:
-		h.device.home.worker = answer.Relay
-		h.device.shard.getRelayLink(*answer.Relay).startSending()
-		h.device.shard.stats.RelayMoves++
-	case answer.Kind == deviceprotocol.AnswerRefused && h.ack == nil && h.device.state == stateRelaying && !slices.Contains(finalRefusals, answer.Reason):
-		h.device.waitAfterRefusal(answer)
+	case answer.Kind == deviceprotocol.AnswerRelay:
+		for _, relay := range s.client.filterRelays(d.id.Owner, []record.Endpoint{*answer.Relay}) {
+			s.stats.RelayMoves++
+			pool.HandleMove(now, h.relayed, relay)
+		}
+	case answer.Kind == deviceprotocol.AnswerRefused:
+		h.handleRelayRefusal(sanitizeText(answer.Reason), min(time.Duration(answer.RetryAfterMs)*time.Millisecond, maxRetryAfter))
+	case answer.Kind == deviceprotocol.AnswerGap && !h.hasGapAtRelay:
+		h.hasGapAtRelay = true // It may follow the refusal of a predecessor that is in the log by now.
+		pool.HandleRefusal(now, h.relayed, 0)
 	default:
-		h.handleRelayLoss()
+		pool.HandleDenial(now, h.relayed)
 	}
 }
 
-// acceptRelayedAck starts no upload if the log has named the relay, which then holds the input.
+func (h *Handle) handleRelayRefusal(reason string, retryAfter time.Duration) {
+	d := h.device
+	if d.getRelayPool().HandleRefusal(d.shard.getSenderTime(), h.relayed, retryAfter); h.ack != nil {
+		return
+	}
+	d.shard.stats.Refusals++
+	if d.lastRefusal = (&hint{reason: reason, retryAfter: max(retryAfter, minRetryDelay)}); h == d.unacked[0] {
+		d.reportRefusal()
+	} else {
+		h.reportRefusal()
+	}
+}
+
 func (h *Handle) acceptRelayedAck(ack *record.Ack) {
 	d, s := h.device, h.device.shard
-	if relay := ack.Record.Relay; relay != nil && *relay == h.relayed.link.endpoint {
-		h.uploads.relayHoldsInput, h.uploads.firstDuration, h.hasRelay = true, max(s.now-h.firstSentAt, 1), true
-		h.load.exempt = true
-	}
 	s.stats.Acks++
 	s.stats.RelayedAcks++
 	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
+	d.getRelayPool().HandleAck(s.getSenderTime(), h.relayed)
 	if h.acceptAck(ack); h == d.unacked[0] {
 		d.advanceOutbox()
 	}
+}
+
+// restoreRelays takes those of an earlier process, whose addresses an amendment may have excluded since. It takes the mutex.
+func (d *Device) restoreRelays(relays []record.Endpoint) {
+	d.shard.lock()
+	defer d.shard.unlock()
+	if relays = d.shard.client.filterRelays(d.id.Owner, relays); len(relays) > 0 {
+		d.relay.stored = relays[0]
+		d.getRelayPool().RestoreRelays(relays)
+	}
+}
+
+// storeRelays keeps current, and then its siblings, for the next process of the device's directory.
+func (d *Device) storeRelays(current record.Endpoint) {
+	if d.directory == nil {
+		return
+	}
+	siblings := slices.DeleteFunc(slices.Clone(d.getRelayPool().ListRelays()), func(relay record.Endpoint) bool { return relay == current })
+	relays := relayprotocol.SelectRelays(slices.Insert(siblings, 0, current), 0)
+	d.shard.startGoroutine(func() { d.directory.saveRelays(relays) })
 }

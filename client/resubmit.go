@@ -135,7 +135,7 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 	h.request, h.digest, h.resumed, h.isProxy = original, c.manifest.ID().Hash(original), true, false
 	d.openCount++
 	if state.Result != nil || d.hasUploader(original) {
-		h.input, h.load.exempt = nil, true
+		h.input = nil
 	}
 	h.acceptAck(state.Ack)
 	if state.Result != nil {
@@ -168,7 +168,6 @@ func (h *Handle) startResubmission() {
 	d, s, id := h.device, h.device.shard, h.request.JobID
 	h.resetAnswers()
 	h.cancelUploads()
-	d.getUplink().removeLoad(&h.load)
 	h.digest = record.Digest{}
 	d.openCount--
 	s.startGoroutine(func() {

@@ -33,7 +33,7 @@ type roundTripSample struct {
 // handshakes with record.VoteQuorum seats, one of which is honest. An answer includes the log's
 // latency, so it can only lower a sample, and a stall of the log lengthens no timeout.
 type roundTripEstimate struct {
-	// shortest is the minimum of samples, or 0. answerDelay is the latency of the newest ack or relay.
+	// shortest is the minimum of samples, or 0. answerDelay is the latency of the newest ack.
 	shortest, answerDelay atomic.Int64
 
 	mutex       sync.Mutex
@@ -55,6 +55,13 @@ func (e *roundTripEstimate) addHandshake(seat record.Owner, duration time.Durati
 	e.samples = slices.DeleteFunc(e.samples, func(sample roundTripSample) bool { return sample.seat == seat })
 	e.samples = append(e.samples[max(0, len(e.samples)-record.MaxFaultyOwners):], roundTripSample{seat, duration})
 	e.updateShortest(maxRoundTrip)
+}
+
+// seed takes the round trip to a relay of owner, unless a seat's is known.
+func (e *roundTripEstimate) seed(owner record.Owner, duration time.Duration) {
+	if e.get() == 0 {
+		e.addHandshake(owner, duration)
+	}
 }
 
 func (e *roundTripEstimate) addAnswer(delay time.Duration) {

@@ -54,6 +54,7 @@ func (l *deviceLink) setRoundTrip(roundTrip time.Duration) {
 		l.f.Network.SetLink(l.f.Seats[owner].Address, deviceapitest.Link{Delay: roundTrip / 2})
 		l.f.Network.SetLink(l.f.Workers[owner].Endpoint.Address, deviceapitest.Link{Delay: roundTrip / 2})
 	}
+	l.f.setRelayLinks(deviceapitest.Link{Delay: roundTrip / 2})
 }
 
 func (l *deviceLink) newClient(options client.Options) *client.Client {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,8 +9,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file takes a device's requests from the outbox to their acks. Its methods are called with the
-// shard's mutex held.
+// This file chooses between a relay and the seats, and takes a device's requests through the seats to their acks. Its methods
+// are called with the shard's mutex held.
 
 const (
 	// A device has at most window requests awaiting their acks. A refusal shrinks the window, so that
@@ -59,10 +58,8 @@ const (
 	stateRebasing
 	// stateUnauthorized waits for the next call, or for the deadline.
 	stateUnauthorized
-	// stateRelaying has its requests at the relay, and none at a seat.
+	// stateRelaying has its requests in the sender.Sender, and none at a seat.
 	stateRelaying
-	// stateDiscovering waits for a list of relays.
-	stateDiscovering
 )
 
 // hint is an unproven final answer.
@@ -108,7 +105,7 @@ func (d *Device) sendQueued(wasIdle bool) {
 	case wasIdle || d.state == stateUnauthorized:
 		d.restartSending()
 	case d.state == stateRelaying:
-		d.sendToRelay()
+		d.submitToRelay()
 	case d.state == stateSending && d.seat != d.id.Owner && s.now-d.movedAt > returnInterval && d.attempt.suspected == 0:
 		d.movedAt = s.now
 		if seat, usable := s.client.health.chooseSeat(&d.route, 0, true, s.now); usable && seat != d.seat {
@@ -122,11 +119,12 @@ func (d *Device) sendQueued(wasIdle bool) {
 
 func (d *Device) getSendWindow() *sendWindow { return &d.shard.windows[d.id.Owner] }
 
-func (d *Device) getUplink() *uplinkWindow { return &d.getSendWindow().uplink }
-
 // getWindow returns how many requests may await their acks. Those of a directory's backlog start slowly, since their proofs
 // alone can fill a slow link, and each timeout then makes another seat send them too.
 func (d *Device) getWindow() int {
+	if d.hasRelays() {
+		return 1 // The next job returns to a relay.
+	}
 	if d.directory == nil || len(d.unacked) < minBusyBacklog {
 		return d.window
 	}
@@ -151,11 +149,25 @@ func (d *Device) setSentCount(count int) {
 	d.sentCount = count
 }
 
+// stopSending leaves the subscriptions at the seats, which may still answer.
+func (d *Device) stopSending() {
+	d.withdrawFromRelay()
+	d.attempt = attempt{}
+	d.setSentCount(0)
+	d.shard.cancelDeadline(&d.deadline)
+	for _, h := range d.unacked {
+		if h.ack == nil {
+			d.getSendWindow().releaseInput(h, false)
+		}
+	}
+}
+
+func (d *Device) shouldRelay() bool { return d.unacked[0].mayRelay() && d.hasRelays() }
+
 func (d *Device) restartSending() {
-	if d.attempt = (attempt{}); d.state == stateRelaying {
-		d.leaveRelay()
-		return
-	} else if d.startRelaying() {
+	if d.stopSending(); d.shouldRelay() {
+		d.state = stateRelaying
+		d.submitToRelay()
 		return
 	}
 	if !d.getSendWindow().maySend(d.unacked[0], false) {
@@ -231,8 +243,8 @@ func (d *Device) sendRequests(grantedCount int) {
 
 func (d *Device) sendNextRequest() {
 	if h := d.unacked[d.sentCount]; h.ack == nil && !h.ended {
-		h.hint, h.firstSentAt = nil, cmp.Or(h.firstSentAt, d.shard.now+1)
-		d.getUplink().chargeLoad(&h.load)
+		h.hint = nil
+		d.getSendWindow().addInput(h)
 		d.shard.subscribeJob(h, d.seat)
 	}
 	d.setSentCount(d.sentCount + 1)
@@ -288,9 +300,6 @@ func (d *Device) failOver(reason string) {
 		s.scheduleDeadline(&d.deadline, current.refusalDueAt-s.now)
 		return
 	}
-	if current.refusedBy == 0 {
-		d.getUplink().setRate(0) // The link may be slower when it returns.
-	}
 	d.startBackoff()
 }
 
@@ -322,8 +331,6 @@ func (d *Device) handleDeadline() {
 	switch d.state {
 	case stateBackoff, stateUnauthorized:
 		d.endBackoff()
-	case stateRelaying:
-		d.handleRelayDeadline()
 	default:
 		d.handleAckTimeout()
 	}
@@ -331,6 +338,10 @@ func (d *Device) handleDeadline() {
 
 func (d *Device) endBackoff() {
 	s, current := d.shard, &d.attempt
+	if d.shouldRelay() {
+		d.restartSending()
+		return
+	}
 	current.holdsRetryToken = s.client.health.takeToken(budgetRetries, s.now)
 	mayRetry := current.holdsRetryToken || len(d.unacked) >= minBusyBacklog && s.client.health.takeToken(budgetBusyRetries, s.now)
 	if remaining := current.backoffStartedAt + maxRetryDelay - s.now; !mayRetry && remaining > 0 {
@@ -382,11 +393,6 @@ func (d *Device) checkSilence() {
 func (d *Device) handleHint(received *hint) {
 	current, health := &d.attempt, d.shard.client.health
 	switch received.kind {
-	case deviceprotocol.AnswerLinksFull:
-		// Another seat would admit the job onto the same links.
-		d.resumeWindow, d.lastRefusal = max(d.resumeWindow, min(d.window, probeWindow)), received
-		d.startBackoff()
-		return
 	case deviceprotocol.AnswerRefused:
 		// One of record.VoteQuorum refusals is honest. The owner's other devices then need not probe.
 		var overloadedUntil time.Duration
@@ -451,7 +457,7 @@ func (d *Device) handleAck(h *Handle, seat record.Owner, ack *record.Ack) {
 // advanceOutbox drops the acked and ended requests at the front, and carries on with the next.
 func (d *Device) advanceOutbox() {
 	for len(d.unacked) > 0 && (d.unacked[0].ack != nil || d.unacked[0].ended) {
-		d.relay.removeOldest(d.unacked[0])
+		d.relay.submittedCount = max(d.relay.submittedCount-1, 0)
 		d.unacked[0], d.unacked = nil, d.unacked[1:]
 		d.setSentCount(max(d.sentCount-1, 0))
 	}
@@ -460,12 +466,12 @@ func (d *Device) advanceOutbox() {
 	}
 	d.attempt, d.lastRefusal = attempt{tried: seatSet(0).withSeat(d.seat)}, nil
 	switch {
-	case d.state == stateRelaying:
-		d.advanceRelaying()
 	case len(d.unacked) == 0:
 		d.unacked = nil
 		d.shard.cancelDeadline(&d.deadline)
-	case d.state == stateSending:
+	case d.state == stateRelaying:
+		d.submitToRelay()
+	case d.state == stateSending && (d.sentCount > 0 || !d.shouldRelay()):
 		if d.fillWindow(); d.sentCount == 0 {
 			d.attempt = attempt{}
 			d.waitForTurn()
@@ -504,13 +510,6 @@ func (d *Device) handleRejection(h *Handle, seat record.Owner, answer *devicepro
 	switch answer.Kind {
 	case deviceprotocol.AnswerConflict, deviceprotocol.AnswerWrongPrevious:
 		h.voidProof = answer.Ack
-	case deviceprotocol.AnswerRefused, deviceprotocol.AnswerLinksFull:
-		if seat != d.id.Owner {
-			received.kind = deviceprotocol.AnswerRefused
-		} else {
-			d.home.waitsUntil = d.shard.now + refusalMemory
-			h.cancelUploads()
-		}
 	case deviceprotocol.AnswerGap:
 		if h == d.unacked[0] {
 			h.gapBy = h.gapBy.withSeat(seat)

@@ -27,14 +27,13 @@ type shard struct {
 	// now is the time at which lock was called.
 	now time.Duration
 	// heardAt is when a seat last sent answers.
-	heardAt    time.Duration
-	closed     bool
-	ackedJobs  map[*Handle]struct{}
-	relayLinks map[record.Endpoint]*relayLink
-	relayPools [record.OwnerCount]relayPool
-	stats      Stats
-	// windows is indexed by device owner.
-	windows [record.OwnerCount]sendWindow
+	heardAt   time.Duration
+	closed    bool
+	ackedJobs map[*Handle]struct{}
+	stats     Stats
+	// relayPools and windows are indexed by device owner. A pool is nil until its first use.
+	relayPools [record.OwnerCount]*relayPool
+	windows    [record.OwnerCount]sendWindow
 	// actions run after unlock.
 	actions []func()
 
@@ -54,11 +53,10 @@ type observedEvent struct {
 }
 
 func newShard(c *Client) *shard {
-	s := &shard{client: c, ackedJobs: map[*Handle]struct{}{}, relayLinks: map[record.Endpoint]*relayLink{}}
+	s := &shard{client: c, ackedJobs: map[*Handle]struct{}{}}
 	for seat := range record.Owner(record.OwnerCount) {
 		s.links[seat] = &link{shard: s, seat: seat, jobs: map[uint32]*Handle{}, wake: make(chan struct{}, 1)}
 		s.windows[seat] = sendWindow{shard: s, deadline: deadline{target: &s.windows[seat]}}
-		s.windows[seat].uplink = uplinkWindow{shard: s, deadline: deadline{target: &s.windows[seat].uplink}}
 	}
 	return s
 }
@@ -68,10 +66,12 @@ func (s *shard) lock() {
 	s.now = s.client.getTime()
 }
 
-// unlock fills the windows, arms the timer for the earliest deadline, and then runs the deferred actions.
+// unlock performs the effects, fills the windows, arms the timer for the earliest deadline, and then runs the deferred actions.
 func (s *shard) unlock() {
 	for owner := 0; owner < len(s.windows) && !s.closed; owner++ {
+		s.performEffects(owner)
 		s.windows[owner].serveDevices()
+		s.performEffects(owner)
 	}
 	if len(s.deadlines) > 0 && !s.closed && !s.inPauseGrace && (s.timerAt == 0 || s.deadlines[0].at < s.timerAt) {
 		s.armTimer(s.deadlines[0].at)
@@ -85,6 +85,12 @@ func (s *shard) unlock() {
 }
 
 // The methods below are called with the mutex held, unless they take it.
+
+func (s *shard) performEffects(owner int) {
+	if pool := s.relayPools[owner]; pool != nil {
+		pool.performEffects()
+	}
+}
 
 // startGoroutine runs task on a goroutine that Close waits for, unless the shard is closed.
 func (s *shard) startGoroutine(task func()) {
@@ -138,11 +144,6 @@ func (s *shard) subscribeJob(h *Handle, seat record.Owner) {
 		query.kind, query.ackHeight = deviceprotocol.QueryCollect, h.ack.Checkpoint.Checkpoint.Height
 		s.stats.Collections++
 	} else {
-		if seat == h.device.id.Owner && h.usesRelay() {
-			query.kind, query.uplink = deviceprotocol.QuerySubmitFromHome, h.describeUplink()
-			defer h.startHomeUpload()
-		}
-		h.hasReachedSeat = true
 		h.recordStep(jobtrace.RequestSent)
 		s.stats.Submissions++
 		if target.awaitingSince == 0 {
@@ -166,7 +167,7 @@ func (s *shard) cancelWatch(h *Handle, seat record.Owner) {
 }
 
 func (s *shard) cancelWatches(h *Handle) {
-	h.cancelRelayedJob()
+	h.finishRelayedJob()
 	for seat := range record.Owner(record.OwnerCount) {
 		s.cancelWatch(h, seat)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,4 +85,19 @@ func TestSmallBacklogInMemoryDoesNotFailOnASlowLink(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		knownbug.ExpectFailure(t, "N37-4", f.runSmallBacklog(f.newDevice(f.newClientOnSlowLink(time.Second), 0, "camera")))
 	})
+}
+
+// The proofs alone need about a minute of the downlink.
+func TestSmallBacklogAtARelayTakesOnlyTheTimeOfItsProofs(t *testing.T) {
+	for _, deviceCount := range []int{1, 40} {
+		t.Run(fmt.Sprint(deviceCount), func(t *testing.T) {
+			runWithRelays(t, func(t *testing.T, f *fixture) {
+				f.client = f.newClientOnSlowLink(time.Second)
+				jobs := f.startSizedLoad(repeatSizes(400, 100), 0, f.newDevices(deviceCount)...)
+				time.Sleep(time.Minute)
+				require.Less(t, slices.Max(f.finishLoad(jobs)), 80*time.Second)
+				f.requireNoSeatSubmissions()
+			})
+		})
+	}
 }

@@ -112,7 +112,7 @@ func (d *Device) loadTransmission(entry outboxEntry, mayBeSent bool) *Handle {
 	if h.report = new(jobReport); !h.hasInput() {
 		var err error
 		h.input, err = d.loadInput(entry)
-		h.isInputUnread, h.load.exempt = err != nil, !h.hasInput()
+		h.isInputUnread = err != nil
 	}
 	return h
 }

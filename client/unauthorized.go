@@ -14,8 +14,8 @@ import (
 func (d *Device) failUnauthorized() {
 	s, err := d.shard, d.describeUnauthorized()
 	d.state, d.window, d.resumeWindow = stateUnauthorized, 1, max(d.resumeWindow, d.window)
-	d.attempt = attempt{backoffStartedAt: s.now + maxRetryDelay}
-	d.setSentCount(0)
+	d.stopSending()
+	d.attempt.backoffStartedAt = s.now + maxRetryDelay
 	s.scheduleDeadline(&d.deadline, addJitter(maxRetryDelay))
 	for index, h := range d.unacked {
 		switch {
@@ -34,7 +34,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next := d.newHandle(h.request, h.input, nil)
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
 	next.pinned, next.resumed, next.isProxy, next.isStored, next.hasKernelVersion = h.pinned, true, h.isProxy, h.isStored, h.hasKernelVersion
-	next.lostPrevious, next.applied, next.refusalReported = h.lostPrevious, h.applied, true
+	next.lostPrevious, next.applied, next.needsSeat, next.refusalReported = h.lostPrevious, h.applied, h.needsSeat, true
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

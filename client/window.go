@@ -2,12 +2,10 @@ package client
 
 import (
 	"math"
-	"slices"
-	"sort"
 	"time"
 )
 
-// This file bounds the requests that a shard has in flight. Its methods are called with the shard's mutex held.
+// This file bounds the requests that a shard has in flight at the seats. Its methods are called with the shard's mutex held.
 
 const (
 	// A sendWindow is minSendWindow plus the acks of about the last targetAckDelay. So it doubles in each
@@ -16,6 +14,12 @@ const (
 	// link's round trip is added to it.
 	minSendWindow  = 128
 	targetAckDelay = 500 * time.Millisecond
+	// A job's deadline runs from its ack, so the unconfirmed inputs total at most minWindowBytes, which take 2 s on the slowest
+	// supported uplink, plus the bytes confirmed in about the last minDrainTime and drainRoundTrips. One input always fits.
+	minWindowBytes  = 32 << 10
+	minDrainTime    = 2 * time.Second
+	maxDrainTime    = 8 * time.Second
+	drainRoundTrips = 6
 	// turnSize is how many requests a device sends before the next waiting device's turn.
 	turnSize = 4
 	// refusalCheckInterval batches the refusals that are due after maxRefusalDelay.
@@ -25,7 +29,7 @@ const (
 // The refusals of a job that waits in its outbox.
 var (
 	refusalOfFullWindow = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
-	refusalOfBusyUplink = &hint{retryAfter: defaultRetryAfter, reason: "the uplink is busy with the inputs of earlier jobs"}
+	refusalOfBusyUplink = &hint{retryAfter: defaultRetryAfter, reason: "the uplink is busy with this input or those of earlier jobs"}
 )
 
 // sendWindow is shared by the devices of one owner in one shard. What exceeds it stays in their outboxes,
@@ -38,12 +42,14 @@ type sendWindow struct {
 	// changes only at an ack, so a stall of the log does not shrink the window.
 	ackCount  float64
 	decayedAt time.Duration
-	uplink    uplinkWindow
+	// ackDelay is a moving average of the time from sending a request to its ack.
+	ackDelay time.Duration
+	// pendingBytes sums the inputs of the jobs with isInWindow. confirmedBytes decays from confirmedAt on.
+	pendingBytes   int
+	confirmedBytes float64
+	confirmedAt    time.Duration
 	// devices wait for their turn.
 	devices []*Device
-	// resends holds the jobs that wait for the uplink although they were sent before, by firstSentAt. They may be
-	// in the log, so they precede all devices.
-	resends []*Handle
 	// unanswered starts at the oldest job without an ack or a refusal. deadline is when that is due one.
 	unanswered []*Handle
 	deadline   deadline
@@ -56,14 +62,14 @@ func (w *sendWindow) isFull() bool { return w.sentCount >= minSendWindow+int(w.a
 
 // addAck takes an ack that came delay after its request was sent.
 func (w *sendWindow) addAck(delay time.Duration) {
-	w.uplink.ackDelay += (min(delay, w.shard.getRefusalDelay()) - w.uplink.ackDelay) / 16
+	w.ackDelay += (min(delay, w.shard.getRefusalDelay()) - w.ackDelay) / 16
 	w.updateAckCount(1)
 }
 
 // updateAckCount averages over twice the delay if that is long, since a whole window can be acked in one burst.
 func (w *sendWindow) updateAckCount(addedCount float64) {
 	target := targetAckDelay + w.shard.client.roundTrip.get()
-	now, period := w.shard.now, max(2*w.uplink.ackDelay, target).Seconds()
+	now, period := w.shard.now, max(2*w.ackDelay, target).Seconds()
 	w.ackCount = w.ackCount*math.Exp(-(now-w.decayedAt).Seconds()/period) + addedCount*target.Seconds()/period
 	w.decayedAt = now
 }
@@ -73,58 +79,63 @@ func (w *sendWindow) mayBypassQueue() bool {
 	if w.sentCount == 0 {
 		w.updateAckCount(0) // The acks before an idle time say nothing about the present.
 	}
-	return len(w.devices) == 0 && len(w.resends) == 0 && !w.isFull()
+	return len(w.devices) == 0 && !w.isFull()
+}
+
+func (w *sendWindow) getConfirmedBytes() float64 {
+	drainTime := min(minDrainTime+drainRoundTrips*w.shard.client.roundTrip.get(), maxDrainTime)
+	return w.confirmedBytes * math.Exp(-(w.shard.now-w.confirmedAt).Seconds()/drainTime.Seconds())
+}
+
+// hasRoomFor also leaves the link to a download of amendments, without which no ack can be verified.
+func (w *sendWindow) hasRoomFor(h *Handle) bool {
+	if w.shard.client.getEpochDownload() != nil {
+		if w.deadline.position == 0 || w.deadline.at > w.shard.now+refusalCheckInterval {
+			w.shard.scheduleDeadline(&w.deadline, refusalCheckInterval) // shard.unlock then asks again.
+		}
+		return h.isInWindow
+	}
+	return h.isInWindow || w.pendingBytes == 0 || float64(w.pendingBytes+len(h.input)) <= minWindowBytes+w.getConfirmedBytes()
+}
+
+func (w *sendWindow) addInput(h *Handle) {
+	if !h.isInWindow {
+		h.isInWindow, w.pendingBytes = true, w.pendingBytes+int(h.request.InputBytes)
+	}
+}
+
+func (w *sendWindow) releaseInput(h *Handle, isConfirmed bool) {
+	if !h.isInWindow {
+		return
+	}
+	if h.isInWindow, w.pendingBytes = false, w.pendingBytes-int(h.request.InputBytes); isConfirmed {
+		w.confirmedBytes, w.confirmedAt = w.getConfirmedBytes()+float64(h.request.InputBytes), w.shard.now
+	}
 }
 
 // maySend reports whether the request of h may be sent now. One that was sent before needs no turn: it
 // may be in the log, and then its job needs the input.
 func (w *sendWindow) maySend(h *Handle, hasTurn bool) bool {
-	if h.firstSentAt == 0 {
-		return (hasTurn && len(w.resends) == 0 || w.mayBypassQueue()) && w.uplink.hasRoomFor(&h.load)
-	}
-	return !h.load.needsRoom() || (len(w.resends) == 0 || h.firstSentAt <= w.resends[0].firstSentAt) && w.uplink.hasRoomFor(&h.load)
+	return h.isInWindow || h.ack != nil || (hasTurn || w.mayBypassQueue()) && w.hasRoomFor(h)
 }
 
 // queueDevice makes d wait until it may send its next request.
 func (w *sendWindow) queueDevice(d *Device) {
-	switch h := d.getNextRequest(); {
-	case h == nil || h.firstSentAt == 0:
-		if !d.awaitsTurn {
-			d.awaitsTurn, w.devices = true, append(w.devices, d)
-		}
-	case !h.awaitsResend:
-		index := sort.Search(len(w.resends), func(index int) bool { return w.resends[index].firstSentAt > h.firstSentAt })
-		h.awaitsResend, w.resends = true, slices.Insert(w.resends, index, h)
+	if !d.awaitsTurn {
+		d.awaitsTurn, w.devices = true, append(w.devices, d)
 	}
 }
 
-// serveDevices gives the free room to the resends, and then to the waiting devices in turn.
+// serveDevices gives the free room to the waiting devices in turn.
 func (w *sendWindow) serveDevices() {
-	for w.serveResends() && len(w.devices) > 0 && !w.isFull() {
+	for len(w.devices) > 0 && !w.isFull() {
 		d := w.devices[0]
-		if next := d.getNextRequest(); next != nil && !w.uplink.hasRoomFor(&next.load) {
+		if next := d.getNextRequest(); next != nil && !w.hasRoomFor(next) {
 			return
 		}
 		w.devices[0], w.devices, d.awaitsTurn = nil, w.devices[1:], false
 		d.takeTurn()
 	}
-}
-
-// serveResends reports whether none is left.
-func (w *sendWindow) serveResends() bool {
-	for len(w.resends) > 0 {
-		h := w.resends[0]
-		isNext := h.device.getNextRequest() == h
-		if isNext && !w.uplink.hasRoomFor(&h.load) {
-			return false
-		}
-		if w.resends[0], w.resends, h.awaitsResend = nil, w.resends[1:], false; isNext {
-			h.device.takeTurn()
-		} else {
-			w.queueDevice(h.device)
-		}
-	}
-	return true
 }
 
 // watchAck makes sure that h gets an ack or a refusal within maxRefusalDelay, wherever it waits.

@@ -9,19 +9,72 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// DeviceMessage is what a device sends on its upload.Channel. The relay sends deviceprotocol.AnswerBatch.
+// DeviceMessageKind selects the fields of a DeviceMessage.
+type DeviceMessageKind uint8
+
+const (
+	// DeviceSubmit has a request, whose input follows.
+	DeviceSubmit DeviceMessageKind = iota + 1
+	// DeviceResubmit has a request that is in the log. Its input may follow later.
+	DeviceResubmit
+	// DeviceCancel withdraws the request with Tag.
+	DeviceCancel
+	// DevicePing asks for a NoticePong.
+	DevicePing
+)
+
+// DeviceMessage is what a device sends on its upload.DeviceChannel. The relay's messages are of type deviceprotocol.AnswerBatch.
 type DeviceMessage struct {
-	Tag uint32
-	// Request is signed for the seat of the device's owner, and its input follows. Nil cancels the request with Tag.
-	Request *record.SignedRequest
-	// Authorization comes with a device's first request on a channel. It covers an upload.Authorization without a
-	// request digest. Every seat can replay the request's own signature.
+	Kind DeviceMessageKind
+	Tag  uint32
+	// Request is signed for the seat of the device's owner.
+	Request record.SignedRequest
+	// Authorization comes with a device's requests until the relay has taken one on this channel. It covers an upload.Authorization
+	// without a request digest. Every seat can replay the request's own signature.
 	Authorization *record.Signature
 }
 
 // Code lists the fields.
 func (m *DeviceMessage) Code(c *codec.Codec) {
-	c.Uint32(&m.Tag)
-	codec.Optional(c, "request", &m.Request, (*record.SignedRequest).Code)
-	codec.Optional(c, "authorization", &m.Authorization, (*record.Signature).Code)
+	codec.Enum(c, "message kind", &m.Kind, DeviceSubmit, DevicePing)
+	if c.Uint32(&m.Tag); m.Kind == DeviceSubmit || m.Kind == DeviceResubmit {
+		m.Request.Code(c)
+		codec.Optional(c, "authorization", &m.Authorization, (*record.Signature).Code)
+	}
+}
+
+// NoticeKind selects the fields of a Notice.
+type NoticeKind uint8
+
+const (
+	// NoticeGreeting is a relay's first frame, and has the Siblings.
+	NoticeGreeting NoticeKind = iota + 1
+	// NoticePong answers a DevicePing.
+	NoticePong
+	// NoticeEpoch precedes the answers to the first request after an amendment.
+	NoticeEpoch
+	// NoticeUnavailable says that the relay takes no new request, such as that with Tag.
+	NoticeUnavailable
+)
+
+// Notice is what a relay says about itself.
+type Notice struct {
+	Kind NoticeKind
+	// Epoch is the newest one that the relay knows.
+	Epoch uint32
+	Tag   uint32
+	// Siblings are workers of the relay's owner that are up, and include the relay if it is.
+	Siblings RelayList
+}
+
+// Code lists the fields.
+func (n *Notice) Code(c *codec.Codec) {
+	codec.Enum(c, "notice kind", &n.Kind, NoticeGreeting, NoticeUnavailable)
+	c.Uint32(&n.Epoch)
+	switch n.Kind {
+	case NoticeGreeting:
+		n.Siblings.Code(c)
+	case NoticeUnavailable:
+		c.Uint32(&n.Tag)
+	}
 }

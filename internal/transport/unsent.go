@@ -27,6 +27,13 @@ func (c *Conn) DiscardUnsentOnClose() {
 	})
 }
 
+// DisableTCPKeepalive lets the peer's radio sleep while the connection is idle. It supports the same sockets as LimitUnsentBytes.
+func (c *Conn) DisableTCPKeepalive() {
+	controlSocket(c.socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0) // Without it, Go's probes follow every 15 s.
+	})
+}
+
 func limitUnsentBytes(socket net.Conn, byteCount int) {
 	controlSocket(socket, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount) // Without it, the send buffer is the limit.

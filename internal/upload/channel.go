@@ -1,8 +1,8 @@
 package upload
 
 import (
-	"context"
 	"fmt"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -14,7 +14,16 @@ const MaxMessageBytes = maxFrameBytes
 // channelQueueBytes bounds the messages that wait for a device that has authenticated.
 const channelQueueBytes = 8 << 20
 
-// Channel is a device's connection to its relay. It carries messages and inputs of any size in the order of the calls,
+const (
+	// maxChannelTransfers bounds the buffers that a device can make its relay allocate for bytes that it has yet to send.
+	maxChannelTransfers = 8
+	// minChannelTickInterval starts the reports on a new input, by which its device tells a slow uplink from a stopped relay.
+	minChannelTickInterval = 50 * time.Millisecond
+	// channelSenderTimeout replaces senderTimeout. It covers a TLS record at a fiftieth of the slowest supported uplink.
+	channelSenderTimeout = time.Minute
+)
+
+// Channel is a relay's end of a DeviceChannel. It carries messages and inputs of any size in the order of the calls,
 // and has credit from its start, so that a request and its input leave in one flight.
 type Channel struct {
 	session *session
@@ -29,29 +38,9 @@ type ChannelHandler interface {
 	HandleClose(err error)
 }
 
-// DialChannel connects to relay. After an error, handler gets no call.
-func (c *Client) DialChannel(ctx context.Context, relay *record.Endpoint, handler ChannelHandler) (*Channel, error) {
-	p := c.pool
-	conn, err := transport.Dial(ctx, p.network, relay.Address, channelProtocol, nil, relay.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
-	}
-	conn.SetMaxQueuedBytes(clientQueueBytes)
-	conn.LimitUnsentBytes(clientUnsentBytes)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	s := p.addSessionLocked(route{address: relay.Address}, dialedIdleTimeout)
-	if s.err != nil {
-		_ = conn.Close()
-		return nil, s.err
-	}
-	s.conn, s.channel, s.creditBytes = conn, &Channel{s, handler}, CreditBytes
-	p.group.Go(s.channel.receiveUntilClosed)
-	return s.channel, nil
-}
-
 func (p *pool) serveChannel(conn *transport.Conn, accept func(*Channel) ChannelHandler) {
 	conn.SetMaxQueuedBytes(anonymousQueueBytes)
+	conn.DisableTCPKeepalive()
 	p.mutex.Lock()
 	s := p.addSessionLocked(route{}, acceptedIdleTimeout)
 	s.lease, s.channel, s.hasGrantedCredit = conn.GetLease(), &Channel{session: s}, true
@@ -75,11 +64,15 @@ func (c *Channel) Send(message []byte) {
 	c.session.sendControlLocked(kindMessage, message)
 }
 
-// Start is Client.Start for an input whose request the relay has got on this channel. It uses only the request's
-// digest, input and progress function.
-func (c *Channel) Start(request Request, done func(error)) *Transfer {
-	return c.session.startUpload(Request{RequestDigest: request.RequestDigest, Input: request.Input, Progress: request.Progress, Mode: StartOnCredit}, done)
+// SendNotice is Send for what concerns the channel rather than one job.
+func (c *Channel) SendNotice(notice []byte) {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	c.session.sendControlLocked(kindNotice, notice)
 }
+
+// DelayAfterFailure blocks while the device sends invalid credentials too often.
+func (c *Channel) DelayAfterFailure() { c.session.lease.DelayAfterFailures(c.session.pool.ctx, 1) }
 
 // Authenticate charges the connection to owner, whose device has proven that it is the sender.
 func (c *Channel) Authenticate(owner record.Owner) {
@@ -104,6 +97,7 @@ func (r *receiver) receiveMessage(bodyBytes int) error {
 		return err
 	}
 	if r.channel != nil {
+		r.restartTicks()
 		return r.channel.handler.HandleMessage(body)
 	}
 	return r.pool.handleMessage(r.route.peerKey, body)

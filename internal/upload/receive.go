@@ -188,6 +188,8 @@ func (s *session) addOffer(offer *Offer) error {
 		return fmt.Errorf("offer has transfer ID %d, which is zero or in use", offer.id)
 	case len(s.incoming) >= maxTransfers:
 		return fmt.Errorf("more than %d open offers", maxTransfers)
+	case s.channel != nil && len(s.incoming) >= maxChannelTransfers:
+		return fmt.Errorf("more than %d open offers on a channel", maxChannelTransfers)
 	case offer.Mode == StartOnCredit && !s.hasGrantedCredit:
 		return fmt.Errorf("transfer %d uses credit, but the connection has none", offer.id)
 	case s.incoming == nil:

@@ -62,6 +62,8 @@ type session struct {
 	ticking    bool                     // Whether timer is set.
 	silence    time.Duration            // Since the last frame, while there were transfers.
 
+	// interval is that of the running timer, and tickedTime the sum of those since the ticks began.
+	interval, tickedTime time.Duration
 	// superseded holds Request.OnAbandoned of the transfers that have ended with ErrSuperseded.
 	superseded map[transferID]func()
 	// ticksForFrame is true if startFrame set timer. A new transfer then restarts it.
@@ -171,30 +173,58 @@ func (s *session) startTickingLocked() {
 	}
 	s.ticking, s.ticksForFrame, s.silence = true, false, 0
 	s.takeHeardLocked()
-	if s.timer == nil {
-		s.timer = time.AfterFunc(tickInterval, s.runTick)
-	} else {
-		s.timer.Reset(tickInterval)
+	s.tickedTime = 0
+	s.scheduleTickLocked()
+}
+
+// restartTicks follows a request on a channel, whose input comes next.
+func (s *session) restartTicks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tickedTime = 0; s.ticking && s.interval > minChannelTickInterval {
+		s.scheduleTickLocked()
 	}
+}
+
+func (s *session) scheduleTickLocked() {
+	if s.interval = tickInterval; s.channel != nil {
+		s.interval = min(max(s.tickedTime/4, minChannelTickInterval), tickInterval)
+	}
+	if s.timer == nil {
+		s.timer = time.AfterFunc(s.interval, s.runTick)
+	} else {
+		s.timer.Reset(s.interval)
+	}
+}
+
+func (s *session) getSenderTimeout() time.Duration {
+	if s.channel != nil {
+		return channelSenderTimeout
+	}
+	return senderTimeout
 }
 
 // runTick reports the progress of incoming transfers and detects a silent peer.
 func (s *session) runTick() {
 	s.mutex.Lock()
 	if s.isInFrame.Load() && s.filling == nil {
-		if s.unclaimedTime += tickInterval; s.unclaimedTime >= unclaimedBodyTimeout {
+		if s.unclaimedTime += s.interval; s.unclaimedTime >= unclaimedBodyTimeout {
 			s.mutex.Unlock()
 			s.close(fmt.Errorf("%w: a frame is incomplete after %v", ErrStalled, unclaimedBodyTimeout))
 			return
 		}
 	}
-	if s.silence += tickInterval; s.takeHeardLocked() {
+	s.tickedTime += s.interval
+	if s.silence += s.interval; s.takeHeardLocked() {
 		s.silence = 0
 	}
 	silence, dialing := s.silence, s.conn == nil
-	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || (len(s.incoming) > 0 || s.isInFrame.Load()) && silence >= senderTimeout
+	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || (len(s.incoming) > 0 || s.isInFrame.Load()) && silence >= s.getSenderTimeout()
 	if s.ticking = !stalled && (len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0 || s.isInFrame.Load()); s.ticking {
-		s.timer.Reset(tickInterval)
+		s.scheduleTickLocked()
+		if s.channel != nil && len(s.incoming) == 0 {
+			s.sendStatusLocked(0, statusReceiving, 0)
+		}
 		for id, offer := range s.incoming {
 			if offer.isAccepted {
 				s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))

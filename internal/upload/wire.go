@@ -73,6 +73,7 @@ const (
 	kindCredit                   // creditMessage. Only a sender of kindStream gets it.
 	kindReceipt                  // receiptMessage.
 	kindMessage                  // Opaque to this package.
+	kindNotice                   // Opaque too. Only a DeviceChannel gets it.
 )
 
 // transferID numbers one side's transfers on a connection. Zero asks for no status.

@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"errors"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -19,12 +19,25 @@ import (
 type deviceChannel struct {
 	worker  *worker
 	channel *upload.Channel
-	// authorizedKeys have signed for this relay. Only the channel's goroutine uses them.
+	// authorizedKeys have signed for this relay. Only the channel's goroutine uses them, and statedEpoch.
 	authorizedKeys map[record.PublicKey]bool
+	statedEpoch    uint32
 }
 
 func (w *worker) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
-	return &deviceChannel{worker: w, channel: channel, authorizedKeys: map[record.PublicKey]bool{}}
+	w.mutex.Lock()
+	siblings := w.relay.Directory.ListSiblings()
+	w.mutex.Unlock()
+	d := &deviceChannel{worker: w, channel: channel, authorizedKeys: map[record.PublicKey]bool{}}
+	ownIndex := slices.IndexFunc(siblings, func(sibling record.Endpoint) bool { return sibling.TLSKey == w.publicKey })
+	d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeGreeting, Siblings: relayprotocol.SelectRelays(siblings, uint32(max(ownIndex, 0)))})
+	return d
+}
+
+func (d *deviceChannel) sendNotice(notice relayprotocol.Notice) {
+	d.statedEpoch = d.worker.config.Manifest.GetLatest().Epoch
+	notice.Epoch = d.statedEpoch
+	d.channel.SendNotice(codec.Append(nil, &notice))
 }
 
 // HandleMessage implements upload.ChannelHandler. The task exists when it returns, since the input follows at once.
@@ -33,19 +46,27 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	if err := codec.Decode(body, &message); err != nil {
 		return err
 	}
-	w, submission := d.worker, relay.Submission{Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}}
-	if message.Request != nil {
-		submission.SignedRequest = *message.Request
-		if err := d.authorizeSubmission(&submission, message.Authorization); err != nil {
-			return err
-		}
+	w := d.worker
+	if w.config.Manifest.GetLatest().Epoch != d.statedEpoch {
+		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
 	}
-	w.mutex.Lock()
+	submission := relay.Submission{SignedRequest: message.Request, Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}}
+	submission.IsAcked = message.Kind == relayprotocol.DeviceResubmit
+	hasRequest := message.Kind == relayprotocol.DeviceSubmit || submission.IsAcked
+	isAuthorized := hasRequest && d.authorizeSubmission(&submission, message.Authorization)
+	if hasRequest && !isAuthorized {
+		d.channel.DelayAfterFailure()
+	}
+	w.mutex.Lock() // A worker that hangs answers no ping.
 	defer w.mutex.Unlock()
 	switch {
-	case message.Request == nil:
+	case message.Kind == relayprotocol.DevicePing:
+		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong})
+	case message.Kind == relayprotocol.DeviceCancel:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
-	case submission.DeviceKey == record.PublicKey{}:
+	case w.relay.Directory.GetSelf() == nil || isAuthorized && w.draining && !w.relay.HasJob(submission.RequestDigest):
+		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
+	case !isAuthorized:
 		sendDenial(d.channel, message.Tag, deviceprotocol.AnswerUnauthorized)
 	default:
 		w.submitLocked(d.channel, submission)
@@ -59,33 +80,31 @@ func sendDenial(channel *upload.Channel, tag uint32, kind deviceprotocol.AnswerK
 	channel.Send(codec.Append(nil, &deviceprotocol.AnswerBatch{{Kind: kind, Tag: tag}}))
 }
 
-// authorizeSubmission sets the digest, and the key unless the device is unknown.
-func (d *deviceChannel) authorizeSubmission(submission *relay.Submission, authorization *record.Signature) error {
+// authorizeSubmission sets the key and the digest, and reports whether the device's enrolled key has signed for this relay. A failure
+// does not close the channel, which other devices may share.
+func (d *deviceChannel) authorizeSubmission(submission *relay.Submission, authorization *record.Signature) bool {
 	w, id, device := d.worker, d.worker.config.Manifest.ID(), submission.Request.JobID.Device
 	w.mutex.Lock()
 	key := w.relay.Directory.FindDeviceKey(device)
 	w.mutex.Unlock()
 	if key == (record.PublicKey{}) {
-		return nil
+		return false
 	}
 	if !d.authorizedKeys[key] {
 		if authorization == nil || !signature.VerifyDevice(key, id.AppendLayout(nil, &upload.Authorization{WorkerKey: w.publicKey}), *authorization) {
-			return errors.New("the device has not authorized this connection")
+			return false
 		}
 		d.authorizedKeys[key] = true
 		d.channel.Authenticate(device.Owner)
 		w.connectRivalSeats()
 	}
 	submission.DeviceKey, submission.RequestDigest = key, id.Hash(&submission.Request)
-	if !signature.VerifyDevice(key, id.AppendLayout(nil, &record.Submission{RequestDigest: submission.RequestDigest, EntrySeat: device.Owner}), submission.Signature) {
-		return errors.New("the request's signature is invalid")
-	}
-	return nil
+	return signature.VerifyDevice(key, id.AppendLayout(nil, &record.Submission{RequestDigest: submission.RequestDigest, EntrySeat: device.Owner}), submission.Signature)
 }
 
 func (w *worker) submitLocked(channel *upload.Channel, submission relay.Submission) {
 	now, digest := w.getRelayTime(), submission.RequestDigest
-	if w.draining || !w.isRunnable(&submission.Request) {
+	if !w.isRunnable(&submission.Request) {
 		sendDenial(channel, submission.Subscriber.Tag, deviceprotocol.AnswerUnknown)
 		return
 	}

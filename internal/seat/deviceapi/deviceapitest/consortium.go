@@ -39,15 +39,19 @@ type Consortium struct {
 	Log     *Log
 	Seats   [record.OwnerCount]*Seat
 	Workers [record.OwnerCount]*Worker
+
+	t      testing.TB
+	serve  func(server *transport.Server, address string)
+	relays atomic.Pointer[[]*Relay]
 }
 
 // Start runs a consortium until the test ends.
 func Start(t testing.TB) *Consortium {
-	c := &Consortium{Consortium: testconsortium.New(), Network: testnetwork.New()}
+	c := &Consortium{Consortium: testconsortium.New(), Network: testnetwork.New(), t: t}
 	c.Log = newLog(c)
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
-	serve := func(server *transport.Server, address string) {
+	c.serve = func(server *transport.Server, address string) {
 		listener, _ := c.Network.Listen(address)
 		servers.Go(func() {
 			if err := server.Serve(ctx, listener); err != nil {
@@ -57,20 +61,16 @@ func Start(t testing.TB) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput, ListRelays: seat.listRelays})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
 		seat.Server.HandleHTTP(http.HandlerFunc(seat.serveHTTP))
 		seat.Server.Handle(epochs.Protocol, seat.serveProofs)
-		serve(seat.Server, seat.Address)
+		c.serve(seat.Server, seat.Address)
 
 		key := testconsortium.DeriveKey(fmt.Sprint("worker ", owner))
 		worker := &Worker{log: c.Log, Endpoint: record.Endpoint{Worker: record.WorkerID{Owner: owner}, Address: fmt.Sprint("127.0.0.1:", 7100+int(owner)), TLSKey: record.GetPublicKey(key)}}
-		node := upload.NewNode(upload.NodeOptions{ClientOptions: upload.ClientOptions{Network: c.Network}, Key: key, Handler: worker, ReceivedBytes: &worker.ReceivedBytes})
-		t.Cleanup(node.Close)
-		server := transport.NewServer(key)
-		node.Register(server)
-		serve(server, worker.Endpoint.Address)
+		c.serveNode(upload.NodeOptions{Key: key, Handler: worker, ReceivedBytes: &worker.ReceivedBytes}, worker.Endpoint.Address)
 		c.Seats[owner], c.Workers[owner] = seat, worker
 	}
 	t.Cleanup(func() {
@@ -101,6 +101,8 @@ type Faults struct {
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
+	// StatedRelays, if set, is what the seat lists for every owner.
+	StatedRelays []record.Endpoint
 	// EpochProofs, if set, has the epoch proofs that the seat offers.
 	EpochProofs *manifest.Manifest
 	// KeptInput is what the seat sends for any digest.
@@ -153,6 +155,14 @@ func (s *Seat) getFaults() Faults {
 		return *faults
 	}
 	return Faults{}
+}
+
+func (s *Seat) listRelays(owner record.Owner) ([]record.Endpoint, bool) {
+	faults := s.getFaults()
+	if faults.StatedRelays != nil {
+		return faults.StatedRelays, true
+	}
+	return s.log.consortium.listRelayEndpoints(owner), !faults.CatchingUp
 }
 
 // serveProofs discards the peer's proofs.

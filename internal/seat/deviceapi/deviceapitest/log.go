@@ -264,6 +264,9 @@ func (l *Log) commitRecords() {
 			seat.API.Publish(entry)
 		}
 	}
+	for _, relay := range l.consortium.listRelays() {
+		relay.applyChange(func() {})
+	}
 }
 
 // appendEntry makes the pending records, and the votes and outcomes of the finished jobs, final.

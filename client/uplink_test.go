@@ -11,7 +11,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
-	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -54,7 +53,7 @@ func computeLinkTime(sizes []int, mbitPerSecond float64) (total time.Duration) {
 }
 
 func TestPhotosQueuedOfflineAreCertifiedOnASlowUplink(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
+	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		directory := f.createDirectory()
 		jobs := f.queueOffline(directory, 12, photoBytes)
 		process, device := f.newLink(2, 50*time.Millisecond).openProcess(directory)
@@ -86,7 +85,7 @@ func TestBacklogKeepsTheUplinkBusyAndNoJobFails(t *testing.T) {
 		"gateway":         {2, 50 * time.Millisecond, repeatSizes(30, 400_000), 15},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
+			runWithRelays(t, func(t *testing.T, f *fixture) {
 				f.client = f.newLink(test.mbitPerSecond, test.roundTrip).newClient(client.Options{})
 				elapsed := slices.Max(f.finishLoad(f.startSizedLoad(test.sizes, 0, f.newDevices(test.deviceCount)...)))
 				linkTime := computeLinkTime(test.sizes, test.mbitPerSecond)
@@ -97,10 +96,10 @@ func TestBacklogKeepsTheUplinkBusyAndNoJobFails(t *testing.T) {
 	}
 }
 
-func TestPacingFollowsTheUplinkRate(t *testing.T) {
+func TestBacklogFollowsTheUplinkRate(t *testing.T) {
 	for _, rates := range [][2]float64{{20, 2}, {10, 1}, {2, 0.6}, {1, 100}} {
 		t.Run(fmt.Sprint(rates), func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
+			runWithRelays(t, func(t *testing.T, f *fixture) {
 				link, sizes := f.newLink(rates[0], 20*time.Millisecond), repeatSizes(12, photoBytes)
 				jobs := f.startSizedLoad(sizes, 0, f.newDevice(link.newClient(client.Options{}), 0, "camera"))
 				time.Sleep(computeLinkTime(sizes[:3], rates[0]))
@@ -112,7 +111,7 @@ func TestPacingFollowsTheUplinkRate(t *testing.T) {
 }
 
 func TestUplinkThatSlowsDownWhileIdleFailsNoJob(t *testing.T) {
-	runWithDeadline(t, func(_ *testing.T, f *fixture) {
+	runWithRelays(t, func(_ *testing.T, f *fixture) {
 		link := f.newLink(1000, time.Millisecond)
 		device := f.newDevice(link.newClient(client.Options{}), 0, "camera")
 		f.finishLoad(f.startSizedLoad(repeatSizes(3, photoBytes), time.Second, device))
@@ -124,12 +123,13 @@ func TestUplinkThatSlowsDownWhileIdleFailsNoJob(t *testing.T) {
 func TestUplinkThatReturnsSlowerAfterAnOutageFailsNoJob(t *testing.T) {
 	for name, outage := range map[string]deviceapitest.Link{"down": {Down: true}, "paused": {Paused: true}} {
 		t.Run(name, func(t *testing.T) {
-			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+			runWithRelays(t, func(_ *testing.T, f *fixture) {
 				link := f.newLink(1000, 0)
 				f.client = link.newClient(client.Options{})
 				devices := f.newDevices(12)
 				f.finishLoad(f.startSizedLoad(repeatSizes(4, photoBytes), 0, devices...))
 				f.applyScenario(seatScenario{link: outage}, 0, 1, 2, 3, 4, 5, 6)
+				f.setRelayLinks(outage)
 				jobs := f.startSizedLoad(repeatSizes(12, photoBytes), time.Second, devices...)
 				link.setRate(2)
 				link.setRoundTrip(0)
@@ -139,7 +139,7 @@ func TestUplinkThatReturnsSlowerAfterAnOutageFailsNoJob(t *testing.T) {
 	}
 }
 
-// The log acks within its CommitDelay, so a later ack shows a request that was held back.
+// The log acks within its CommitDelay of the input's arrival, so a later ack shows a request that was held back.
 func TestFastUplinkHoldsNoRequestBack(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	portSizes := make([]int, 50)
@@ -158,12 +158,14 @@ func TestFastUplinkHoldsNoRequestBack(t *testing.T) {
 		"gateway": {repeatSizes(500, 1000, 25_000, 8000), 200 * time.Microsecond, 100, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
+			runWithRelays(t, func(t *testing.T, f *fixture) {
 				f.client = f.newLink(1000, 0).newClient(client.Options{})
 				jobs := f.startSizedLoad(test.sizes, test.interval, f.newDevices(test.deviceCount)...)
 				f.finishLoad(jobs)
+				var linkDelay time.Duration
 				for index, tracked := range jobs {
-					limit := deviceapitest.CommitDelay + time.Millisecond
+					linkDelay = max(linkDelay-test.interval, 0) + computeLinkTime(test.sizes[index:index+1], 1000)*101/100
+					limit := linkDelay + deviceapitest.CommitDelay + time.Millisecond
 					if index < test.coldCount {
 						limit *= 2
 					}
@@ -175,64 +177,8 @@ func TestFastUplinkHoldsNoRequestBack(t *testing.T) {
 	}
 }
 
-func TestStallingPartiesDoNotThrottleADevice(t *testing.T) {
-	trickle := func(owners ...record.Owner) func(*fixture, *deviceLink) {
-		return func(f *fixture, link *deviceLink) {
-			for _, owner := range owners {
-				link.slowAddresses.Store(f.Workers[owner].Endpoint.Address, true)
-			}
-		}
-	}
-	pause := func(owners ...record.Owner) func(*fixture, *deviceLink) {
-		return func(f *fixture, _ *deviceLink) {
-			for _, owner := range owners {
-				f.Network.SetLink(f.Workers[owner].Endpoint.Address, deviceapitest.Link{Paused: true})
-			}
-		}
-	}
-	for name, stall := range map[string]func(*fixture, *deviceLink){
-		"silent replicas": pause(1, 2),
-		"slow replicas":   trickle(1, 2),
-		"censoring seats": func(f *fixture, _ *deviceLink) {
-			f.applyScenario(seatScenario{faults: faults{Verdict: intake.Verdict{Code: intake.Pending}}}, 0, 1)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				link := f.newLink(1000, 0)
-				device := f.newDevice(link.newClient(client.Options{DirectUpload: true}), 0, "camera")
-				f.runJob(device, f.newJobOfSize(200_000))
-				stall(f, link)
-				f.Log.SetPullDelay(500 * time.Millisecond)
-				jobs := f.startSizedLoad(repeatSizes(100, 200_000), 40*time.Millisecond, device)
-				var longest time.Duration
-				for _, tracked := range jobs {
-					f.getEntrySeat(tracked)
-					_, delay := tracked.listEvents(client.EventAck)
-					longest = max(longest, delay)
-				}
-				t.Logf("longest wait for an ack: %s", longest)
-				require.Less(t, longest, 2*time.Second)
-			})
-		})
-	}
-}
-
-func TestUnreachableWorkersCostFewJobsOfABacklog(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
-		for _, worker := range f.Workers {
-			f.Network.SetLink(worker.Endpoint.Address, deviceapitest.Link{Down: true})
-		}
-		f.startSizedLoad(repeatSizes(20, 200_000), 0, f.newDevices(1)...)
-		time.Sleep(4 * time.Second)
-		require.EqualValues(t, 2, f.client.GetStats().Acks, "one job may not block the next for long")
-		time.Sleep(time.Minute)
-		require.LessOrEqual(t, f.client.GetStats().Acks, uint64(6))
-	})
-}
-
 func TestProcessesShareASlowUplink(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
+	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		link, directory, sizes := f.newLink(2, 20*time.Millisecond), f.createDirectory(), repeatSizes(12, photoBytes)
 		var jobs []*trackedJob
 		for index := range sizes {
@@ -246,7 +192,7 @@ func TestProcessesShareASlowUplink(t *testing.T) {
 }
 
 func TestProcessesOnAFastUplinkDoNotTakeTurns(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
+	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(1000, 20*time.Millisecond), f.createDirectory()
 		_, first := link.openProcess(directory)
 		f.runJob(first, f.newJob())
@@ -264,7 +210,7 @@ func TestProcessesOnAFastUplinkDoNotTakeTurns(t *testing.T) {
 func TestBacklogOfAnotherProcessIsFinishedWhenThatStops(t *testing.T) {
 	for _, killed := range []bool{true, false} {
 		t.Run(fmt.Sprint("killed=", killed), func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
+			runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 				link, directory := f.newLink(2, 0), f.createDirectory()
 				process, first := link.openProcess(directory)
 				backlog := f.startSizedLoad(repeatSizes(7, photoBytes), 0, first)
@@ -287,7 +233,7 @@ func TestBacklogOfAnotherProcessIsFinishedWhenThatStops(t *testing.T) {
 }
 
 func TestUnauthorizedDeviceLeavesTheUplinkToOthers(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
 		f.client = f.newLink(1000, time.Millisecond).newClient(client.Options{})
 		devices := f.newDevices(2)
 		f.Log.SetKey(devices[0].GetIdentity().Principal, record.PublicKey{})
@@ -298,7 +244,7 @@ func TestUnauthorizedDeviceLeavesTheUplinkToOthers(t *testing.T) {
 
 // The inputs need 40 s of the link.
 func TestManyProcessesWithInlineInputsShareTheSlowestUplink(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) {
+	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(0.128, 50*time.Millisecond), f.createDirectory()
 		f.runProcess(directory)
 		var jobs []*trackedJob

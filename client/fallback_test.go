@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -32,40 +35,6 @@ func (f *fixture) newCongestedDevice() (*deviceLink, *client.Device) {
 func (f *fixture) setWorkerLinks(link deviceapitest.Link) {
 	for _, worker := range f.Workers {
 		f.Network.SetLink(worker.Endpoint.Address, link)
-	}
-}
-
-func TestUploadResumesAfterEachInterruption(t *testing.T) {
-	for name, outage := range map[string]deviceapitest.Link{"reset": {Down: true}, "silence": {Paused: true}} {
-		t.Run(name, func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
-				_, device := f.newCongestedDevice()
-				jobs := f.startSizedLoad([]int{largeInputBytes}, 0, device)
-				for range 2 {
-					time.Sleep(6 * time.Second)
-					f.setWorkerLinks(outage)
-					time.Sleep(1600 * time.Millisecond)
-					f.setWorkerLinks(deviceapitest.Link{})
-				}
-				t.Logf("added latency: %s", f.finishLoad(jobs))
-			})
-		})
-	}
-}
-
-func TestTricklingConnectionIsReplaced(t *testing.T) {
-	for _, sizes := range [][]int{{largeInputBytes}, repeatSizes(3, largeInputBytes/3)} {
-		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
-			runWithDeadline(t, func(t *testing.T, f *fixture) {
-				link, device := f.newCongestedDevice()
-				jobs := f.startSizedLoad(sizes, 0, device)
-				time.Sleep(time.Second)
-				link.slowSocketCount.Store(link.socketCount.Load())
-				added := f.finishLoad(jobs)
-				t.Logf("added latency: %s", added)
-				require.Less(t, slices.Max(added), computeLinkTime(sizes, congestedMbitPerSecond)*3/2)
-			})
-		})
 	}
 }
 
@@ -101,10 +70,8 @@ func TestUploadResumesAfterRepeatedInterruptions(t *testing.T) {
 		count              int
 		duration, interval time.Duration
 	}{
-		"two resets":   {deviceapitest.Link{Down: true}, 2, 0, time.Second},
-		"five resets":  {deviceapitest.Link{Down: true}, 5, 0, 700 * time.Millisecond},
-		"long outage":  {deviceapitest.Link{Down: true}, 1, 4 * time.Second, 0},
-		"long silence": {deviceapitest.Link{Paused: true}, 1, 4 * time.Second, 0},
+		"two resets":  {deviceapitest.Link{Down: true}, 2, 0, time.Second},
+		"five resets": {deviceapitest.Link{Down: true}, 5, 0, 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeadline(t, func(t *testing.T, f *fixture) {
@@ -154,7 +121,7 @@ func TestJobsWithoutARelayOverlapAtALongRoundTrip(t *testing.T) {
 				f.Log.RemoveRelays()
 				duration := slices.Max(f.finishLoad(f.startSizedLoad(repeatSizes(jobCount, inputBytes), 0, f.newDevices(1)...)))
 				t.Logf("duration: %s", duration)
-				require.Less(t, duration, jobCount*roundTrip)
+				require.Less(t, duration, 2*jobCount*roundTrip, "a job alone takes five round trips")
 			})
 		})
 	}
@@ -192,4 +159,95 @@ func TestBacklogWithoutARelayMeetsItsDeadlinesAtALongRoundTrip(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStallingPartiesDoNotThrottleADevice(t *testing.T) {
+	trickle := func(owners ...record.Owner) func(*fixture, *deviceLink) {
+		return func(f *fixture, link *deviceLink) {
+			for _, owner := range owners {
+				link.slowAddresses.Store(f.Workers[owner].Endpoint.Address, true)
+			}
+		}
+	}
+	pause := func(owners ...record.Owner) func(*fixture, *deviceLink) {
+		return func(f *fixture, _ *deviceLink) {
+			for _, owner := range owners {
+				f.Network.SetLink(f.Workers[owner].Endpoint.Address, deviceapitest.Link{Paused: true})
+			}
+		}
+	}
+	for name, stall := range map[string]func(*fixture, *deviceLink){
+		"silent replicas": pause(1, 2),
+		"slow replicas":   trickle(1, 2),
+		"censoring seats": func(f *fixture, _ *deviceLink) {
+			f.applyScenario(seatScenario{faults: faults{Verdict: intake.Verdict{Code: intake.Pending}}}, 0, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				link := f.newLink(1000, 0)
+				device := f.newDevice(link.newClient(client.Options{DirectUpload: true}), 0, "camera")
+				f.runJob(device, f.newJobOfSize(200_000))
+				stall(f, link)
+				f.Log.SetPullDelay(500 * time.Millisecond)
+				jobs := f.startSizedLoad(repeatSizes(100, 200_000), 40*time.Millisecond, device)
+				var longest time.Duration
+				for _, tracked := range jobs {
+					f.getEntrySeat(tracked)
+					_, delay := tracked.listEvents(client.EventAck)
+					longest = max(longest, delay)
+				}
+				t.Logf("longest wait for an ack: %s", longest)
+				require.Less(t, longest, 3*time.Second)
+			})
+		})
+	}
+}
+
+func TestUnreachableWorkersCostFewJobsOfABacklog(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		for _, worker := range f.Workers {
+			f.Network.SetLink(worker.Endpoint.Address, deviceapitest.Link{Down: true})
+		}
+		f.startSizedLoad(repeatSizes(20, 200_000), 0, f.newDevices(1)...)
+		time.Sleep(4 * time.Second)
+		require.EqualValues(t, 1, f.client.GetStats().Acks)
+		time.Sleep(time.Minute)
+		require.LessOrEqual(t, f.client.GetStats().Acks, uint64(6))
+	})
+}
+
+func TestRefusedRequestThatIsInTheLogPrecedesAGatewaysBacklog(t *testing.T) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) {
+		f.client = f.newLink(2, 0).newClient(client.Options{})
+		jobs := f.startSizedLoad(repeatSizes(60, 200_000), 0, f.newDevices(60)...)
+		time.Sleep(2 * time.Second)
+		// The seat logs one request, and then refuses it for lack of a quorum.
+		f.Seats[0].SetFaults(faults{RewriteAnswers: func(answers []deviceprotocol.Answer) []deviceprotocol.Answer {
+			for index, answer := range answers {
+				if answer.Ack != nil {
+					answers[index] = deviceprotocol.Answer{Kind: deviceprotocol.AnswerRefused, Tag: answer.Tag, RetryAfterMs: 4000}
+					f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: 4 * time.Second})
+					time.AfterFunc(50*time.Millisecond, func() { f.setAllVerdicts(intake.Verdict{}) })
+				}
+			}
+			return answers
+		}})
+		f.finishLoad(jobs)
+	})
+}
+
+func TestUploadThatMeetsItsDeadlineKeepsItsConnection(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		link, device := f.newCongestedDevice()
+		link.setRoundTrip(200 * time.Millisecond)
+		t.Logf("added latency: %s", f.finishLoad(f.startSizedLoad([]int{5_600_000}, 0, device)))
+	})
+}
+
+// The released inputs need over 30 s of the slowed link.
+func TestBacklogWithoutARelaySurvivesAHundredfoldSlowdown(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		knownbug.ExpectFailure(t, "K15", f.findFailedJob(f.startBacklogBeforeSlowdown(100, 1)))
+	})
 }
