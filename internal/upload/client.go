@@ -53,9 +53,6 @@ type Request struct {
 	Mode StartMode
 	// Progress, if not nil, gets the number of bytes that the worker has received. It must not block.
 	Progress func(receivedBytes int)
-	// OnAbandoned, if not nil, may follow ErrSuperseded: the later transfer has ended without the whole input. It must
-	// not block. After ErrSuperseded, the caller must call Transfer.Cancel once it no longer waits for that.
-	OnAbandoned func()
 }
 
 // Start begins an upload. It calls done once, on another goroutine, unless Transfer.Cancel comes
@@ -65,7 +62,7 @@ func (c *Client) Start(request Request, done func(error)) *Transfer {
 }
 
 func (s *session) startUpload(request Request, done func(error)) *Transfer {
-	transfer := &Transfer{inputBytes: len(request.Input), progress: request.Progress, onAbandoned: request.OnAbandoned, done: done}
+	transfer := &Transfer{inputBytes: len(request.Input), progress: request.Progress, done: done}
 	header := inputHeader{requestDigest: request.RequestDigest, noForward: request.NoForward}
 	if len(request.Input) <= MaxInlineBytes {
 		s.startTransfer(transfer, kindInline, encodeInline(header, request.Input))

@@ -178,42 +178,6 @@ func TestIdleStreamDelaysNoOtherAndWorkersShareConnections(t *testing.T) {
 	})
 }
 
-func TestDiscardUnconfirmedResetsOnlyAnUnusedConnectionAboveTheLimit(t *testing.T) {
-	const inputBytes = 4 << 20
-	for name, test := range map[string]struct {
-		maxUnconfirmedBytes   int
-		isShared, expectsDial bool
-	}{
-		"above the limit":   {0, false, true},
-		"within the limit":  {inputBytes, false, false},
-		"shared connection": {0, true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			workertest.RunInFakeTime(t, func(t *testing.T) {
-				network := workertest.NewNetwork(t)
-				dialer := &countingNetwork{Network: network}
-				r, client := startReceiver(t, "worker"), newClient(t, dialer, workertest.Timeout)
-				network.PauseAfter(1 << 20)
-				canceled := client.Start(r.newRequest(inputBytes), func(error) {})
-				time.Sleep(time.Second)
-				result := make(chan error, 1)
-				startNextUpload := func() { client.Start(r.newRequest(1<<20), func(err error) { result <- err }) }
-				if test.isShared {
-					startNextUpload()
-				}
-				canceled.Cancel()
-				canceled.DiscardUnconfirmed(test.maxUnconfirmedBytes)
-				if !test.isShared {
-					startNextUpload()
-				}
-				network.Resume()
-				require.NoError(t, <-result)
-				require.Equal(t, test.expectsDial, dialer.dialCount.Load() > 1)
-			})
-		})
-	}
-}
-
 type countingNetwork struct {
 	transport.Network
 	dialCount atomic.Int64

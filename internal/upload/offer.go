@@ -98,17 +98,6 @@ func (o *Offer) IsDeviceStream() bool { return o.stream != nil && o.PeerKey == (
 // ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
 func (o *Offer) Finish(err error) { o.responder.finishOffer(o, err) }
 
-// NewAbandonmentNotifier returns a function that causes Request.OnAbandoned at the sender of a superseded offer. It
-// retains no Buffer. IsDeviceStream must be true.
-func (o *Offer) NewAbandonmentNotifier() func() {
-	s, id := o.stream, o.id
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.sendStatusLocked(id, statusNoInput, 0)
-	}
-}
-
 // setInline takes a filled result of newInlineBuffer, and readies its frame for forwarding.
 func (o *Offer) setInline(buffer *Buffer) {
 	codec.Append(buffer.frame[:0], &inputHeader{requestDigest: o.RequestDigest})

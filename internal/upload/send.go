@@ -20,69 +20,24 @@ const (
 
 // Transfer is an outgoing upload, push or pull.
 type Transfer struct {
-	session     *session
-	id          transferID
-	buffer      *Buffer // Nil unless the input is streamed. The transfer has one reference.
-	inputBytes  int
-	startedAt   time.Duration // Since pool.startTime.
-	progress    func(receivedBytes int)
-	done        func(error)
-	onAbandoned func()
+	session    *session
+	id         transferID
+	buffer     *Buffer // Nil unless the input is streamed. The transfer has one reference.
+	inputBytes int
+	startedAt  time.Duration // Since pool.startTime.
+	progress   func(receivedBytes int)
+	done       func(error)
 
 	mode StartMode // Constant once the transfer has started.
 
 	// The rest is guarded by session.mutex.
-	accepted                  bool
-	sentBytes, confirmedBytes int
-	// initialConnectionBytes is session.confirmedBytes at acceptedAt.
-	acceptedAt             time.Duration
-	initialConnectionBytes int64
+	accepted  bool
+	sentBytes int
 }
-
-// ConnectionProgress describes all transfers on the connection of an accepted Transfer, which may wait behind others.
-type ConnectionProgress struct {
-	// MovedBytes were confirmed in the Elapsed time since the transfer was accepted.
-	MovedBytes int64
-	Elapsed    time.Duration
-	// PendingBytes are the unconfirmed ones of the transfer and of all older ones.
-	PendingBytes int64
-}
-
-// GetMaxBytesPerSecond bounds the rate from above, since the receiver confirms only whole chunks.
-func (p ConnectionProgress) GetMaxBytesPerSecond() float64 {
-	return float64(p.MovedBytes+receiveChunkBytes) / max(p.Elapsed, 1).Seconds()
-}
-
-// GetConnectionProgress may be called once the receiver has reported progress on t.
-func (t *Transfer) GetConnectionProgress() ConnectionProgress {
-	s := t.session
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	progress := ConnectionProgress{MovedBytes: s.confirmedBytes - t.initialConnectionBytes, Elapsed: time.Since(s.pool.startTime) - t.acceptedAt}
-	for _, other := range s.outgoing {
-		if other.startedAt <= t.startedAt {
-			progress.PendingBytes += int64(other.inputBytes - other.confirmedBytes)
-		}
-	}
-	return progress
-}
-
-// ReplaceConnection fails all transfers on the connection of t with ErrReplaced, on another goroutine.
-// The next transfer dials.
-func (t *Transfer) ReplaceConnection() { go t.session.close(ErrReplaced) }
 
 func (t *Transfer) markAcceptedLocked(status *statusMessage) {
-	t.accepted, t.acceptedAt, t.initialConnectionBytes = true, time.Since(t.session.pool.startTime), t.session.confirmedBytes
-	if t.mode == StartAtOffset {
+	if t.accepted = true; t.mode == StartAtOffset {
 		t.sentBytes = int(min(int64(status.receivedBytes), int64(t.inputBytes)))
-		t.confirmedBytes = t.sentBytes
-	}
-}
-
-func (t *Transfer) confirmBytesLocked(receivedBytes int) {
-	if receivedBytes > t.confirmedBytes {
-		t.session.confirmedBytes += int64(receivedBytes - t.confirmedBytes)
-		t.confirmedBytes = receivedBytes
 	}
 }
 
@@ -101,7 +56,7 @@ func (t *Transfer) Cancel() {
 	s := t.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if delete(s.superseded, t.id); s.outgoing[t.id] != t {
+	if s.outgoing[t.id] != t {
 		return
 	}
 	delete(s.outgoing, t.id)
@@ -110,22 +65,6 @@ func (t *Transfer) Cancel() {
 		s.sendControlLocked(kindCancel, encodeMessage(&t.id))
 		t.buffer.Release()
 	}
-}
-
-// DiscardUnconfirmed follows the Cancel or failure of a Client's transfer, whose written bytes would still be sent. It resets the
-// connection if more than maxUnconfirmedBytes of them are unconfirmed and no other transfer uses it. The next transfer dials.
-func (t *Transfer) DiscardUnconfirmed(maxUnconfirmedBytes int) {
-	s, p := t.session, t.session.pool
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if t.sentBytes-t.confirmedBytes <= maxUnconfirmedBytes || len(s.outgoing)+len(s.superseded) > 0 || s.err != nil || p.ctx.Err() != nil {
-		return
-	}
-	s.err = ErrReplaced
-	s.conn.DiscardUnsentOnClose()
-	p.evictSessionLocked(s, ErrReplaced)
 }
 
 // finish is called once, after the transfer has left session.outgoing.
@@ -185,26 +124,12 @@ func (s *session) handleStatus(status *statusMessage) {
 	s.mutex.Lock()
 	transfer := s.outgoing[status.id]
 	if transfer == nil {
-		onAbandoned := s.superseded[status.id]
-		delete(s.superseded, status.id)
 		s.mutex.Unlock()
-		if onAbandoned != nil && status.code == statusNoInput {
-			onAbandoned()
-		}
 		return
 	}
 	transfer.returnCreditLocked()
 	if status.code != statusReceiving {
-		if statusErrors[status.code] == nil {
-			transfer.confirmBytesLocked(transfer.sentBytes)
-		}
 		delete(s.outgoing, status.id)
-		if status.code == statusSuperseded && transfer.onAbandoned != nil {
-			if s.superseded == nil {
-				s.superseded = make(map[transferID]func())
-			}
-			s.superseded[status.id] = transfer.onAbandoned
-		}
 		s.mutex.Unlock()
 		transfer.finish(statusErrors[status.code])
 		return
@@ -213,7 +138,6 @@ func (s *session) handleStatus(status *statusMessage) {
 		transfer.markAcceptedLocked(status)
 	}
 	receivedBytes := int(min(int64(status.receivedBytes), int64(transfer.sentBytes)))
-	transfer.confirmBytesLocked(receivedBytes)
 	s.mutex.Unlock()
 	s.wakeSender()
 	if transfer.progress != nil {

@@ -64,14 +64,10 @@ type session struct {
 
 	// interval is that of the running timer, and tickedTime the sum of those since the ticks began.
 	interval, tickedTime time.Duration
-	// superseded holds Request.OnAbandoned of the transfers that have ended with ErrSuperseded.
-	superseded map[transferID]func()
 	// ticksForFrame is true if startFrame set timer. A new transfer then restarts it.
 	ticksForFrame bool
 	// unclaimedTime is how long the current frame has been read while filling was nil.
 	unclaimedTime time.Duration
-	// confirmedBytes counts the bytes of outgoing transfers that have crossed this connection.
-	confirmedBytes int64
 	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
 	creditBytes, usedCreditBytes int
 	// hasGrantedCredit and creditOwner are set by Offer.GrantCredit.

@@ -54,8 +54,6 @@ var (
 	ErrNoInput = errors.New("worker does not hold the input")
 	// ErrSuperseded reports a transfer that a later one of the same job replaced.
 	ErrSuperseded = errors.New("a later transfer of the same input replaced this one")
-	// ErrReplaced follows Transfer.ReplaceConnection or Transfer.DiscardUnconfirmed.
-	ErrReplaced = errors.New("connection was closed because it was too slow")
 	// ErrClosed reports a Client or Node that was closed.
 	ErrClosed = errors.New("upload client is closed")
 )

@@ -19,6 +19,8 @@ const (
 	maxAnonymousReceptions = 4
 	// maxDeviceResumptions bounds how often a device can make its relay copy and forward a prefix again.
 	maxDeviceResumptions = 12
+	// maxChannelResumptions replaces it for an upload without a deadline, which may take minutes.
+	maxChannelResumptions = 100
 )
 
 type senderKind uint8
@@ -63,8 +65,6 @@ type reception struct {
 	// isSuspended is whether the device's connection broke or timed out. The bytes stay until it resumes, another
 	// transfer completes or the task ends.
 	isSuspended bool
-	// abandonmentNotifiers belong to the transfers that this one has resumed, whose senders may wait for it.
-	abandonmentNotifiers []func()
 }
 
 func (t *task) isFromRelay(r *reception) bool {
@@ -170,7 +170,6 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 		if r.offer.Mode == upload.StartAtOffset && w.isResumableLocked(same[0]) {
 			t.deviceResumptionCount++
 			r.offeredAt = same[0].offeredAt
-			r.abandonmentNotifiers = append(slices.Clip(same[0].abandonmentNotifiers), same[0].offer.NewAbandonmentNotifier())
 			prefix = slices.Clone(same[0].buffer.GetBytes()) // The account may have room for only one buffer.
 		}
 		w.finishReceptionLocked(same[0], upload.ErrSuperseded)
@@ -202,7 +201,7 @@ func (r *reception) appendPrefix(prefix []byte) {
 // isResumableLocked reports whether the device may continue r in a later transfer.
 func (w *worker) isResumableLocked(r *reception) bool {
 	return r.sender.kind == senderDevice && r.offer.IsDeviceStream() && r.task.isRelay(w.publicKey) &&
-		len(r.buffer.GetBytes()) > 0 && r.task.deviceResumptionCount < maxDeviceResumptions
+		len(r.buffer.GetBytes()) > 0 && (r.task.deviceResumptionCount < maxDeviceResumptions || r.offer.Channel != nil && r.task.deviceResumptionCount < maxChannelResumptions)
 }
 
 // resumeReceptionLocked ends the transfer from a forwarder, and starts r with its bytes.
@@ -214,9 +213,9 @@ func (w *worker) resumeReceptionLocked(t *task, r *reception) {
 	}
 }
 
-// isInterruptedBy reports whether a sender may continue r after err. A client that exits cancels its transfers.
+// isInterruptedBy reports whether a sender may continue r after err. A client that exits cancels its transfers, and may have taken over another's.
 func (r *reception) isInterruptedBy(err error) bool {
-	return errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled) || errors.Is(err, context.Canceled) && len(r.abandonmentNotifiers) > 0
+	return errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled) || errors.Is(err, context.Canceled) && r.offer.Mode == upload.StartAtOffset
 }
 
 // HandleInput implements upload.Handler.
@@ -228,10 +227,6 @@ func (w *worker) HandleInput(offer *upload.Offer, err error) {
 	case r.isInterruptedBy(err) && w.isResumableLocked(r):
 		r.isSuspended = true
 		w.cancelPushesLocked(r.task, r.buffer)
-		for _, notifySender := range r.abandonmentNotifiers {
-			notifySender()
-		}
-		r.abandonmentNotifiers = nil
 	case err != nil:
 		w.finishReceptionLocked(r, err)
 	case r.task == nil:

@@ -2,7 +2,6 @@ package worker_test
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,13 +13,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func TestSupersededSenderLearnsThatItsSuccessorStopped(t *testing.T) {
+func TestSupersededSenderResumesAfterItsSuccessorStopped(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet, first, second := startFleet(t, 3), newDevice(t), newDevice(t)
 		j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet...)
-		var isAbandoned atomic.Bool
 		request := j.newUpload(fleet[0])
-		request.OnAbandoned = func() { isAbandoned.Store(true) }
 		result := first.startPausedUpload(request)
 		fleet[1].waitForMemory(streamedBytes)
 		synctest.Wait()
@@ -29,11 +26,9 @@ func TestSupersededSenderLearnsThatItsSuccessorStopped(t *testing.T) {
 		require.ErrorIs(t, <-result, upload.ErrSuperseded)
 		first.Resume()
 		synctest.Wait()
-		require.False(t, isAbandoned.Load())
 
 		second.Close()
 		synctest.Wait()
-		require.True(t, isAbandoned.Load())
 		resumed, offset := j.newResumedUpload(fleet[0])
 		require.NoError(t, first.Upload(t.Context(), resumed))
 		require.Greater(t, *offset, *takeoverOffset)

@@ -247,8 +247,6 @@ type Worker struct {
 	partialInputs sync.Map
 	// relayOffers maps it to the *upload.Offer of that transfer.
 	relayOffers sync.Map
-	// supersededOffers maps the *upload.Offer of a transfer to that of the one before it.
-	supersededOffers sync.Map
 }
 
 // HandleOffer implements upload.Handler.
@@ -275,16 +273,12 @@ func (w *Worker) createBuffer(offer *upload.Offer) *upload.Buffer {
 	}
 	if superseded, found := w.relayOffers.Swap(offer.RequestDigest, offer); found {
 		superseded.(*upload.Offer).Finish(upload.ErrSuperseded)
-		w.supersededOffers.Store(offer, superseded)
 	}
 	return buffer
 }
 
 // HandleInput implements upload.Handler.
 func (w *Worker) HandleInput(offer *upload.Offer, err error) {
-	if superseded, found := w.supersededOffers.LoadAndDelete(offer); found && err != nil {
-		superseded.(*upload.Offer).NewAbandonmentNotifier()()
-	}
 	if err == nil {
 		w.partialInputs.Delete(offer.RequestDigest)
 		w.relayOffers.Delete(offer.RequestDigest)
