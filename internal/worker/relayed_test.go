@@ -42,25 +42,36 @@ func (m *member) serveCarrier(ctx context.Context, conn *transport.Conn) {
 	}
 }
 
-// ignoringHandler is the upload.ChannelHandler of a device that reads no answer.
-type ignoringHandler struct{}
+// dialChannel needs fake time, in which the sleep lets the directories arrive.
+func (d *device) dialChannel(t *testing.T, relay *member) *upload.DeviceChannel {
+	time.Sleep(time.Second)
+	channel, err := upload.DialChannel(t.Context(), d.Network, &relay.Endpoint)
+	require.NoError(t, err)
+	t.Cleanup(channel.Close)
+	return channel
+}
 
-func (ignoringHandler) HandleMessage([]byte) error { return nil }
-func (ignoringHandler) HandleClose(error)          {}
+// newSubmission returns the request of j, with an authorization for relay.
+func (j *job) newSubmission(tag uint32, relay *member) []byte {
+	id := consortium.Manifest.ID()
+	return codec.Append(nil, &relayprotocol.DeviceMessage{
+		Kind: relayprotocol.DeviceSubmit, Tag: tag,
+		Request:       record.SignedRequest{Request: *j.Request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: j.RequestDigest})},
+		Authorization: new(id.Sign(deviceKey, &upload.Authorization{WorkerKey: relay.TLSKey})),
+	})
+}
 
 // submitPaused sends j to relay with about a third of its input, and waits until replicas have a part of that.
-// It needs fake time, in which the sleep lets the directories arrive.
 func (d *device) submitPaused(t *testing.T, j *job, relay *member, replicas ...*member) {
-	time.Sleep(time.Second)
-	channel, err := d.DialChannel(t.Context(), &relay.Endpoint, ignoringHandler{})
-	require.NoError(t, err)
-	id := consortium.Manifest.ID()
-	channel.Send(codec.Append(nil, &relayprotocol.DeviceMessage{
-		Request:       &record.SignedRequest{Request: *j.Request, Signature: id.Sign(deviceKey, &record.Submission{RequestDigest: j.RequestDigest})},
-		Authorization: new(id.Sign(deviceKey, &upload.Authorization{WorkerKey: relay.TLSKey})),
-	}))
+	channel := d.dialChannel(t, relay)
+	channel.AddMessage(j.newSubmission(1, relay))
+	channel.AddInput(1, j.RequestDigest, j.input, false)
 	d.PauseAfter(len(j.input) / 3)
-	channel.Start(j.newUpload(relay), func(error) {})
+	go func() {
+		for err := error(nil); err == nil && channel.HasFrames(); {
+			_, err = channel.Write()
+		}
+	}()
 	for _, m := range replicas {
 		workertest.WaitUntil(t, "the replica has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
 	}
