@@ -3,7 +3,6 @@ package upload_test
 import (
 	"context"
 	"crypto/sha256"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -176,14 +175,4 @@ func TestIdleStreamDelaysNoOtherAndWorkersShareConnections(t *testing.T) {
 		}
 		require.Equal(t, 1, left.GetConnectionCount())
 	})
-}
-
-type countingNetwork struct {
-	transport.Network
-	dialCount atomic.Int64
-}
-
-func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	n.dialCount.Add(1)
-	return n.Network.Dial(ctx, address)
 }
