@@ -5,11 +5,14 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -26,16 +29,27 @@ type inventedOffer struct {
 // faultyRelay implements the behaviors of a relay toward the workers of honest owners.
 type faultyRelay struct {
 	*faultyWorker
-	steal, abandon, nameUnasked *behavior
-	input                       []byte
-	inventedOffers              recentJobs[inventedOffer]
+	steal, abandon, nameUnasked, floodHedges, flood *behavior
+	// getJunkVotes returns signed votes for a delivery, of jobs that do not exist.
+	getJunkVotes   func() []payload.Vote
+	input          []byte
+	inventedOffers recentJobs[inventedOffer]
 }
 
 func newFaultyRelay(w *faultyWorker) *faultyRelay {
 	return &faultyRelay{
 		faultyWorker: w, input: make([]byte, floodInputBytes),
 		steal: w.newBehavior(faults.StealRuns), abandon: w.newBehavior(faults.AbandonOffers), nameUnasked: w.newBehavior(faults.NameUnaskedWorkers),
+		floodHedges: w.newBehavior(faults.FloodHedges), flood: w.newBehavior(faults.Flood), getJunkVotes: sync.OnceValue(w.signJunkVotes),
 	}
+}
+
+func (w *faultyWorker) signJunkVotes() []payload.Vote {
+	votes := make([]payload.Vote, relayprotocol.MaxDeliveryItems)
+	for index := range votes {
+		votes[index] = payload.SignVote(w.workerConfig.Manifest.ID(), w.workerConfig.Key, record.Vote{RequestDigest: record.Digest{byte(index)}, Worker: *w.self})
+	}
+	return votes
 }
 
 // run sends the invented offers. Long runs take the most from a credit, and short offers the most slots for it.
@@ -58,7 +72,7 @@ func (r *faultyRelay) sendOffer(cause *behavior, request record.Request, costMs 
 	if fault == nil {
 		return
 	}
-	target := r.chooseWorker(r.listTargets(fault), rand.Uint64())
+	target := r.chooseWorker(r.listTargets(fault))
 	if target == nil {
 		return
 	}
@@ -71,13 +85,13 @@ func (r *faultyRelay) sendOffer(cause *behavior, request record.Request, costMs 
 	})
 }
 
-// chooseWorker returns the worker of one of owners that key selects, or nil.
-func (r *faultyRelay) chooseWorker(owners []record.Owner, key uint64) *record.Endpoint {
+// chooseWorker returns a random worker of one of owners, or nil.
+func (r *faultyRelay) chooseWorker(owners []record.Owner) *record.Endpoint {
 	if len(owners) == 0 {
 		return nil
 	}
-	owner := owners[key%uint64(len(owners))]
-	return r.injector.FindWorker(record.WorkerID{Owner: owner, Index: uint16((key >> 32) % uint64(r.workerCounts[owner]))})
+	owner := owners[rand.IntN(len(owners))]
+	return r.injector.FindWorker(record.WorkerID{Owner: owner, Index: uint16(rand.IntN(r.workerCounts[owner]))})
 }
 
 // filterReceivedMessage takes the answers to invented offers.
@@ -88,7 +102,7 @@ func (r *faultyRelay) filterReceivedMessage(_ record.PublicKey, message *relaypr
 	case message.Kind == relayprotocol.PeerVote:
 		offer.cause.countOutcome("vote")
 	case message.Kind != relayprotocol.PeerReply:
-	case message.Verdict != relayprotocol.Accepted:
+	case !message.Verdict.IsAcceptance():
 		offer.cause.countOutcome("refused")
 	default:
 		if offer.cause.countOutcome("accepted"); offer.cause == r.steal {
@@ -98,26 +112,54 @@ func (r *faultyRelay) filterReceivedMessage(_ record.PublicKey, message *relaypr
 	return !isInvented
 }
 
-// editDelivery implements name_unasked_workers. It replaces a colluder, since a released honest replica would cost credit.
-func (r *faultyRelay) editDelivery(delivery *relayprotocol.Delivery) {
-	if !r.nameUnasked.isActive() {
-		return
+func (r *faultyRelay) editDelivery(seat record.Owner, delivery *relayprotocol.Delivery) {
+	if delivery.Batch != nil && (r.nameUnasked.isActive() || r.floodHedges.isActive()) {
+		r.editBatch(delivery.Batch)
 	}
-	for index := range delivery.GetSubmissions() {
-		submission := &delivery.Batch.Submissions[index]
-		digest, replicas := r.workerConfig.Manifest.ID().Hash(&submission.Request), slices.Clone(submission.Proposal.Replicas)
-		fault := r.nameUnasked.findFault(event{key: getJobKey(digest), worker: r.self})
-		replaced := slices.IndexFunc(replicas, func(id record.WorkerID) bool { return !faults.IsHonest(r.Faults, id.Owner) })
-		if fault == nil || replaced < 0 {
-			continue
-		}
-		owners := slices.DeleteFunc(r.listTargets(fault), func(owner record.Owner) bool {
-			return slices.ContainsFunc(replicas, func(id record.WorkerID) bool { return id.Owner == owner })
-		})
-		if target := r.chooseWorker(owners, getJobKey(digest)); target != nil {
-			replicas[replaced], submission.Proposal.Replicas = target.Worker, replicas
-			r.unaskedWorkers.storeValue(digest, target.Worker)
-			r.nameUnasked.countEffect()
+	if faults.IsHonest(r.Faults, seat) && r.flood.findFault(event{key: rand.Uint64(), affectedOwners: []record.Owner{seat}, worker: r.self}) != nil {
+		delivery.Votes = append(delivery.Votes, r.getJunkVotes()[min(len(delivery.Votes), relayprotocol.MaxDeliveryItems):]...)
+		r.flood.countVariant("carried_votes")
+	}
+}
+
+func (r *faultyRelay) editBatch(batch *payload.RelayBatch) {
+	var hedges []payload.Hedge
+	for index := range batch.Submissions {
+		proposal, digest := &batch.Submissions[index].Proposal, r.workerConfig.Manifest.ID().Hash(&batch.Submissions[index].Request)
+		r.nameUnaskedWorker(digest, proposal)
+		for _, target := range r.listUnaskedWorkers(r.floodHedges, digest, proposal) {
+			hedges = append(hedges, payload.Hedge{RequestDigest: digest, Worker: target})
+			r.floodHedges.countEffect()
 		}
 	}
+	for len(hedges) > 0 && len(hedges) < payload.MaxBatchHedges {
+		hedges = append(hedges, payload.Hedge{RequestDigest: record.Digest{byte(len(hedges))}, Worker: hedges[0].Worker})
+		r.floodHedges.countOutcome("unknown_job")
+	}
+	batch.Hedges = append(batch.Hedges, hedges[:min(len(hedges), max(payload.MaxBatchHedges-len(batch.Hedges), 0))]...)
+}
+
+// nameUnaskedWorker replaces a colluder, since a released honest replica would cost credit.
+func (r *faultyRelay) nameUnaskedWorker(digest record.Digest, proposal *placement.Proposal) {
+	replaced := slices.IndexFunc(proposal.Replicas, func(id record.WorkerID) bool { return !faults.IsHonest(r.Faults, id.Owner) })
+	if targets := r.listUnaskedWorkers(r.nameUnasked, digest, proposal); replaced >= 0 && len(targets) > 0 {
+		proposal.Replicas = slices.Clone(proposal.Replicas)
+		proposal.Replicas[replaced] = targets[getJobKey(digest)%uint64(len(targets))]
+		r.unaskedWorkers.storeValue(digest, proposal.Replicas[replaced])
+		r.nameUnasked.countEffect()
+	}
+}
+
+// listUnaskedWorkers returns a worker of each target of cause that proposal lacks, or none if cause skips the job.
+func (r *faultyRelay) listUnaskedWorkers(cause *behavior, digest record.Digest, proposal *placement.Proposal) (workers []record.WorkerID) {
+	fault := cause.findFault(event{key: getJobKey(digest), worker: r.self})
+	if fault == nil {
+		return nil
+	}
+	for _, owner := range r.listTargets(fault) {
+		if !slices.ContainsFunc(proposal.Replicas, func(id record.WorkerID) bool { return id.Owner == owner }) {
+			workers = append(workers, record.WorkerID{Owner: owner, Index: uint16((getJobKey(digest) >> 32) % uint64(r.workerCounts[owner]))})
+		}
+	}
+	return workers
 }

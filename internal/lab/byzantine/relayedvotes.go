@@ -3,6 +3,7 @@ package byzantine
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/config"
@@ -28,7 +29,9 @@ type relayedVote struct {
 	request record.Request
 	// isSpare is whether the run was added to the job's first ones.
 	isSpare bool
-	vote    payload.Vote
+	// isOverstated is whether the worker has claimed overstatedWaitMs, which the vote is then to use.
+	isOverstated bool
+	vote         payload.Vote
 }
 
 // Code lists the fields.
@@ -36,6 +39,7 @@ func (m *relayedVote) Code(c *codec.Codec) {
 	m.relay.Code(c)
 	m.request.Code(c)
 	c.Bool(&m.isSpare)
+	c.Bool(&m.isOverstated)
 	m.vote.Code(c)
 }
 
@@ -69,10 +73,16 @@ func (r *voteRewriter) serveWorker(_ context.Context, conn *transport.Conn) {
 			task = r.describeTaskLocked(state, &message.request, message.isSpare)
 		})
 		task.isRelayed = true
-		r.rewriteVote(message.vote, task, func(vote payload.Vote) {
+		returnVote := func(vote payload.Vote) {
 			message.vote = vote
 			_ = message.send(conn) // The vote is lost with the connection.
-		})
+		}
+		if !message.isOverstated {
+			r.rewriteVote(message.vote, task, returnVote)
+			return
+		}
+		r.withheldJobs.storeValue(message.vote.RequestDigest, struct{}{})
+		time.AfterFunc(overstatedWaitMs*time.Millisecond, func() { r.rewriteVote(message.vote, task, returnVote) })
 	})
 }
 

@@ -19,6 +19,8 @@ const (
 	maxReplyDelay     = time.Second
 	// A release up to lateReplyMargin after a reply means that the reply was too late.
 	lateReplyMargin = 10 * time.Millisecond
+	// overstatedWaitMs is twice the wait with which an honest worker accepts a run.
+	overstatedWaitMs = 2000
 )
 
 // receivedOffer is a relay's first offer of a job to this worker.
@@ -32,9 +34,11 @@ type receivedOffer struct {
 // faultyReplica implements the behaviors of a worker toward the relays that offer it runs.
 type faultyReplica struct {
 	*faultyWorker
-	idle, busy, delayReplies *behavior
-	voteBehaviors            []*behavior
-	votes                    voteClient
+	idle, busy, delayReplies, overstate *behavior
+	// overstatedJobs holds those that were accepted with overstatedWaitMs.
+	overstatedJobs recentJobs[struct{}]
+	voteBehaviors  []*behavior
+	votes          voteClient
 
 	mutex sync.Mutex
 	// replyDelays is keyed by the relay's key, and guarded by mutex.
@@ -44,7 +48,7 @@ type faultyReplica struct {
 func newFaultyReplica(w *faultyWorker) *faultyReplica {
 	r := &faultyReplica{
 		faultyWorker: w, idle: w.newBehavior(faults.ReportIdle), busy: w.newBehavior(faults.ReportBusy), delayReplies: w.newBehavior(faults.DelayReplies),
-		replyDelays: map[record.PublicKey]time.Duration{},
+		overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
 	}
 	for _, name := range voteBehaviors {
 		r.voteBehaviors = append(r.voteBehaviors, w.newBehavior(name))
@@ -73,7 +77,8 @@ func (r *faultyReplica) filterReceivedMessage(peerKey record.PublicKey, message 
 
 func (r *faultyReplica) recordOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) {
 	if known, _ := r.offers.findValue(offer.RequestDigest); known.relayKey != relayKey {
-		r.offers.storeValue(offer.RequestDigest, receivedOffer{offer.Request, relayKey, slices.Index(offer.Replicas, *r.self) >= record.VoteQuorum, time.Now()})
+		// The offer of an added run names no other replica.
+		r.offers.storeValue(offer.RequestDigest, receivedOffer{offer.Request, relayKey, len(offer.Replicas) < record.VoteQuorum, time.Now()})
 	}
 }
 
@@ -86,23 +91,29 @@ func (r *faultyReplica) findLoadLie(relayOwner record.Owner) *behavior {
 	return selected
 }
 
-// filterOffer makes an idle worker accept whatever its queue, and answers for a busy one.
+// filterOffer makes an idle worker accept whatever its queue, and answers for a busy one. A worker that overstates waits is
+// busy, without any run, until the relay's offers may queue.
 func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) bool {
 	relayOwner := offer.Request.JobID.Device.Owner
-	switch r.findLoadLie(relayOwner) {
-	case r.idle:
-		offer.MayQueue = true
-	case r.busy:
-		if relay := r.findPeer(relayOwner, relayKey); relay != nil {
-			r.busy.countVariant("reply")
-			reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Verdict: relayprotocol.Busy, RunCount: math.MaxUint16}
-			if r.filterReply(relay, reply) {
-				r.injector.SendMessage(relay, reply)
-			}
-			return false
-		}
+	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Verdict: relayprotocol.Busy}
+	job := event{key: getJobKey(offer.RequestDigest), affectedOwners: []record.Owner{relayOwner}, worker: r.self}
+	switch overstates, lie := r.overstate.findFault(job) != nil && faults.IsHonest(r.Faults, relayOwner), r.findLoadLie(relayOwner); {
+	case overstates && offer.MayQueue:
+		r.overstatedJobs.storeValue(offer.RequestDigest, struct{}{})
+		return true
+	case overstates:
+		r.overstate.countVariant("busy")
+	case lie == r.busy:
+		reply.RunCount = math.MaxUint16
+		r.busy.countVariant("reply")
+	default:
+		offer.MayQueue = offer.MayQueue || lie == r.idle
+		return true
 	}
-	return true
+	if relay := r.findPeer(relayOwner, relayKey); relay != nil && r.filterReply(relay, reply) {
+		r.injector.SendMessage(relay, reply)
+	}
+	return false
 }
 
 func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayprotocol.PeerMessage) bool {
@@ -112,15 +123,19 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 			r.recordOffer(peer.TLSKey, message)
 		}
 	case relayprotocol.PeerReply:
-		if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
-			message.RunCount = 0
+		if _, isOverstated := r.overstatedJobs.findValue(message.RequestDigest); isOverstated {
+			message.RunCount, message.WaitMs = 0, overstatedWaitMs
+			r.overstate.countVariant("wait")
+		} else if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
+			message.RunCount, message.WaitMs = 0, 0
 			r.idle.countVariant("reply")
 		}
 		return r.filterReply(peer, message)
 	case relayprotocol.PeerVote:
 		if slices.ContainsFunc(r.voteBehaviors, (*behavior).isActive) {
 			offer, found := r.offers.findValue(message.RequestDigest)
-			return !found || !r.votes.submitVote(&relayedVote{*peer, *offer.request, offer.isSpare, *message.Vote})
+			_, isOverstated := r.overstatedJobs.findValue(message.RequestDigest)
+			return !found || !r.votes.submitVote(&relayedVote{*peer, *offer.request, offer.isSpare, isOverstated, *message.Vote})
 		}
 	}
 	return true

@@ -73,6 +73,7 @@ var selectiveBehaviors = []faults.Behavior{faults.WithholdCostly, faults.Withhol
 // relayBehaviors would each get too few of the colluders' own jobs among all the others.
 var relayBehaviors = []faults.Behavior{
 	faults.WithholdUnlessSpare, faults.DelayReplies, faults.NameUnaskedWorkers, faults.HoldBatches, faults.ReplayBatches, faults.IgnoreRelays,
+	faults.OverstateWaits, faults.FloodHedges,
 }
 
 var scenarios = []scenario{
@@ -114,9 +115,10 @@ var scenarios = []scenario{
 	},
 	{
 		name:      "carriers",
-		behaviors: []faults.Behavior{faults.HoldBatches, faults.ReplayBatches, faults.NameUnaskedWorkers},
+		behaviors: []faults.Behavior{faults.HoldBatches, faults.ReplayBatches, faults.NameUnaskedWorkers, faults.FloodHedges, faults.OverstateWaits},
 		variants: []string{
 			"hold_batches.before_expiry", "hold_batches.after_expiry", "replay_batches.before_expiry", "replay_batches.after_expiry",
+			"overstate_waits.wait",
 		},
 	},
 	{
@@ -137,7 +139,7 @@ var scenarios = []scenario{
 	{
 		name:      "flood",
 		behaviors: []faults.Behavior{faults.Flood},
-		variants:  []string{"flood.bad_signature", "flood.unenrolled_devices", "flood.acked_job"},
+		variants:  []string{"flood.bad_signature", "flood.unenrolled_devices", "flood.acked_job", "flood.carried_votes"},
 	},
 	{
 		name:      "flood with inputs",

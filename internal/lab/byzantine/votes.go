@@ -29,9 +29,10 @@ const (
 	unscoredDelayMs = 5
 )
 
-// voteBehaviors are those of voteRewriter.
+// voteBehaviors need a voteRewriter.
 var voteBehaviors = []faults.Behavior{
 	faults.ForgeOutput, faults.WithholdOutput, faults.DelayOutput, faults.WithholdCostly, faults.WithholdCautiously, faults.WithholdUnlessSpare,
+	faults.OverstateWaits,
 }
 
 // trackedTask is what the seat knows about an open task of an own worker.

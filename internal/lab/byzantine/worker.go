@@ -89,6 +89,6 @@ func (i *workerInterceptor) FilterReceivedMessage(peerKey record.PublicKey, mess
 	return i.relay.filterReceivedMessage(peerKey, message) && i.replica.filterReceivedMessage(peerKey, message)
 }
 
-func (i *workerInterceptor) EditDelivery(_ record.Owner, delivery *relayprotocol.Delivery) {
-	i.relay.editDelivery(delivery)
+func (i *workerInterceptor) EditDelivery(seat record.Owner, delivery *relayprotocol.Delivery) {
+	i.relay.editDelivery(seat, delivery)
 }

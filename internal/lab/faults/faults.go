@@ -91,6 +91,8 @@ const (
 	HoldBatches         Behavior = "hold_batches"
 	ReplayBatches       Behavior = "replay_batches"
 	IgnoreRelays        Behavior = "ignore_relays"
+	OverstateWaits      Behavior = "overstate_waits"
+	FloodHedges         Behavior = "flood_hedges"
 )
 
 // Behaviors lists every Behavior.
@@ -100,7 +102,7 @@ var Behaviors = []Behavior{
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,
-	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays,
+	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.
