@@ -23,6 +23,9 @@ const (
 	overstatedWaitMs = 2000
 )
 
+// The variants of falsify_replies.
+const falseFull, falseHeld, falseInput = "full", "held", "has_input"
+
 // receivedOffer is a relay's first offer of a job to this worker.
 type receivedOffer struct {
 	request    *record.Request
@@ -34,7 +37,7 @@ type receivedOffer struct {
 // faultyReplica implements the behaviors of a worker toward the relays that offer it runs.
 type faultyReplica struct {
 	*faultyWorker
-	idle, busy, delayReplies, overstate *behavior
+	idle, busy, delayReplies, overstate, falsify *behavior
 	// overstatedJobs holds those that were accepted with overstatedWaitMs.
 	overstatedJobs recentJobs[struct{}]
 	voteBehaviors  []*behavior
@@ -48,7 +51,7 @@ type faultyReplica struct {
 func newFaultyReplica(w *faultyWorker) *faultyReplica {
 	r := &faultyReplica{
 		faultyWorker: w, idle: w.newBehavior(faults.ReportIdle), busy: w.newBehavior(faults.ReportBusy), delayReplies: w.newBehavior(faults.DelayReplies),
-		overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
+		falsify: w.newBehavior(faults.FalsifyReplies), overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
 	}
 	for _, name := range voteBehaviors {
 		r.voteBehaviors = append(r.voteBehaviors, w.newBehavior(name))
@@ -91,6 +94,15 @@ func (r *faultyReplica) findLoadLie(relayOwner record.Owner) *behavior {
 	return selected
 }
 
+// selectFalseReply returns the variant of falsify_replies for a job, or "".
+func (r *faultyReplica) selectFalseReply(relayOwner record.Owner, requestDigest record.Digest) string {
+	job := event{key: getJobKey(requestDigest), affectedOwners: []record.Owner{relayOwner}, worker: r.self}
+	if r.falsify.findFault(job) == nil || !faults.IsHonest(r.Faults, relayOwner) {
+		return ""
+	}
+	return [...]string{falseFull, falseHeld, falseInput}[job.key%3]
+}
+
 // filterOffer makes an idle worker accept whatever its queue, and answers for a busy one. A worker that overstates waits is
 // busy, without any run, until the relay's offers may queue.
 func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) bool {
@@ -103,6 +115,9 @@ func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayproto
 		return true
 	case overstates:
 		r.overstate.countVariant("busy")
+	case r.selectFalseReply(relayOwner, offer.RequestDigest) == falseFull:
+		reply.Verdict = relayprotocol.Full
+		r.falsify.countVariant(falseFull)
 	case lie == r.busy:
 		reply.RunCount = math.MaxUint16
 		r.busy.countVariant("reply")
@@ -129,6 +144,12 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 		} else if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
 			message.RunCount, message.WaitMs = 0, 0
 			r.idle.countVariant("reply")
+		}
+		if variant := r.selectFalseReply(peer.Worker.Owner, message.RequestDigest); message.Verdict == relayprotocol.Accepted && !message.HasInput && variant != "" {
+			if message.HasInput = variant == falseInput; !message.HasInput {
+				message.Verdict = relayprotocol.Held
+			}
+			r.falsify.countVariant(variant)
 		}
 		return r.filterReply(peer, message)
 	case relayprotocol.PeerVote:

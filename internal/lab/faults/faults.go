@@ -93,6 +93,7 @@ const (
 	IgnoreRelays        Behavior = "ignore_relays"
 	OverstateWaits      Behavior = "overstate_waits"
 	FloodHedges         Behavior = "flood_hedges"
+	FalsifyReplies      Behavior = "falsify_replies"
 )
 
 // Behaviors lists every Behavior.
@@ -102,7 +103,7 @@ var Behaviors = []Behavior{
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,
-	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges,
+	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges, FalsifyReplies,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.
