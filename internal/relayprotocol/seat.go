@@ -133,11 +133,16 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 
 // ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations. A seat sends the last
 // five only to its own workers, and *RevokedWorkers only to the others.
-func ReceiveFromSeat(conn *transport.Conn) (message codec.Value, _ error) {
+func ReceiveFromSeat(conn *transport.Conn) (codec.Value, error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
 		return nil, err
 	}
+	return DecodeFromSeat(kind, body)
+}
+
+// DecodeFromSeat is ReceiveFromSeat for one frame.
+func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	switch kind {
 	case KindAnswers:
 		message = new(deviceprotocol.AnswerBatch)

@@ -226,7 +226,10 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Recorder:         s.recorder,
 	})
 	s.carrier = carrier.New(carrier.Config{
-		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed, OpenFollower: s.deviceAPI.OpenFollower,
+		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed,
+		OpenFollower: func(ctx context.Context, send func([]byte) error, abort func()) carrier.Follower {
+			return s.deviceAPI.OpenFollower(ctx, send, abort)
+		},
 		IsReady: func() bool { return s.monitor.getPhase() == operator.PhaseReady }, Interceptor: s.options.CarrierInterceptor,
 	})
 	s.statusPage = statuspage.New(statuspage.Config{

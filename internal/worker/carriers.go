@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
@@ -28,8 +26,6 @@ const (
 	carrierDialBurst    = 8
 	// maxQueuedDeliveryBytes closes the connection to a seat that does not read.
 	maxQueuedDeliveryBytes = 4<<20 + budget.OutputCapacityBytes
-	// maxDeliveryOutputBytes leaves room in a frame for the largest outputs of one more job.
-	maxDeliveryOutputBytes = 256 << 10
 )
 
 // carrierLink is the queue of the connection to one seat. It is guarded by worker.mutex.
@@ -131,54 +127,15 @@ func (w *worker) sendDeliveries(conn *transport.Conn, seat record.Owner, wake <-
 		queue := w.carriers[seat].queue
 		w.carriers[seat].queue = nil
 		w.mutex.Unlock()
-		for len(queue) > 0 {
-			count := countDeliverable(queue)
-			if relayprotocol.SendDelivery(conn, w.buildDelivery(seat, queue[:count])) != nil {
+		for _, delivery := range relay.BuildDeliveries(w.publicKey, queue) {
+			if relayprotocol.SendDelivery(conn, w.signDelivery(seat, delivery)) != nil {
 				_ = conn.Close()
 			}
-			queue = queue[count:]
 		}
 	}
 }
 
-// countDeliverable returns how many of messages fit one delivery. One message has at most a vote of each owner.
-func countDeliverable(messages []relay.SendToSeat) (count int) {
-	itemCount, outputBytes := 0, 0
-	for ; count < len(messages) && itemCount <= relayprotocol.MaxDeliveryItems-record.OwnerCount && outputBytes < maxDeliveryOutputBytes; count++ {
-		itemCount += max(len(messages[count].Votes), len(messages[count].Hedges), 1)
-		for _, vote := range messages[count].Votes {
-			outputBytes += len(vote.Output)
-		}
-	}
-	return count
-}
-
-func (w *worker) buildDelivery(seat record.Owner, messages []relay.SendToSeat) *relayprotocol.Delivery {
-	delivery := new(relayprotocol.Delivery)
-	for _, message := range messages {
-		switch {
-		case message.IsCanceled:
-			delivery.CanceledTags = append(delivery.CanceledTags, message.Tag)
-		case message.Watch != nil:
-			delivery.Watches = append(delivery.Watches, *message.Watch)
-		}
-		if message.Submission != nil || message.Watch != nil { // A seat applies the cancellations last.
-			delivery.CanceledTags = slices.DeleteFunc(delivery.CanceledTags, func(tag uint32) bool { return tag == message.Tag })
-		}
-		if message.Submission != nil || len(message.Hedges) > 0 {
-			if delivery.Batch == nil {
-				delivery.Batch = &payload.RelayBatch{Relay: message.Relay, Key: w.publicKey, ExpiryMs: message.ExpiryMs}
-			}
-			delivery.Batch.ExpiryMs, delivery.Batch.Hedges = min(delivery.Batch.ExpiryMs, message.ExpiryMs), append(delivery.Batch.Hedges, message.Hedges...)
-		}
-		if message.Submission != nil {
-			delivery.Batch.Submissions, delivery.Tags = append(delivery.Batch.Submissions, *message.Submission), append(delivery.Tags, message.Tag)
-		}
-		if message.Observations != nil {
-			delivery.Observations = message.Observations // Of several, the older ones are stale.
-		}
-		delivery.Votes = append(delivery.Votes, message.Votes...)
-	}
+func (w *worker) signDelivery(seat record.Owner, delivery *relayprotocol.Delivery) *relayprotocol.Delivery {
 	if w.Interceptor != nil {
 		w.Interceptor.EditDelivery(seat, delivery)
 	}

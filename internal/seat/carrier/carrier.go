@@ -22,7 +22,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -31,8 +30,8 @@ import (
 const (
 	// maxQueuedBytes holds the keys of all devices of an owner.
 	maxQueuedBytes = 64 << 20
-	// clockInterval bounds how long a relay relies on one reading of this seat's clock.
-	clockInterval = 10 * time.Second
+	// ClockInterval bounds how long a relay relies on one reading of this seat's clock.
+	ClockInterval = 10 * time.Second
 	// A reading is also replaced once it is off by maxClockDrift, as after an outage or while this seat catches up.
 	maxClockDrift = 500 * time.Millisecond
 )
@@ -45,12 +44,37 @@ type Config struct {
 	ReadScheduler func(read func(*scheduler.Scheduler))
 	// Queue takes the entries of an owner's relay for the next block.
 	Queue        func(record.Owner, []payload.RelayBatch, []payload.Vote)
-	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) *deviceapi.Follower
+	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) Follower
 	// IsReady is false while this seat's blocks would not be ordered soon.
 	IsReady func() bool
 	// Interceptor is nil except in tests and the lab.
 	Interceptor Interceptor
+	// Clock is nil except in the simulator.
+	Clock Clock
 }
+
+// Follower returns the proofs of the jobs that one relay names. It is a deviceapi.Follower.
+type Follower interface {
+	Follow(queries []deviceprotocol.Query) (subscriptionCount int)
+	Close()
+}
+
+// Conn is the sending side of a transport.Conn.
+type Conn interface {
+	Send(kind uint8, body []byte) error
+	Close() error
+}
+
+// Clock is the part of package time that a Carrier uses outside Run and ServeConn.
+type Clock interface {
+	Now() time.Time
+	AfterFunc(delay time.Duration, run func())
+}
+
+type systemClock struct{}
+
+func (systemClock) Now() time.Time                            { return time.Now() }
+func (systemClock) AfterFunc(delay time.Duration, run func()) { time.AfterFunc(delay, run) }
 
 // Interceptor stands between a Carrier and the relays. Its methods must not block.
 type Interceptor interface {
@@ -60,7 +84,7 @@ type Interceptor interface {
 	EditClock(*relayprotocol.Clock)
 }
 
-// Carrier is safe for concurrent use.
+// Carrier is safe for concurrent use. Only Run and ServeConn do I/O, so the simulator calls the other methods itself.
 type Carrier struct {
 	config Config
 	meter  meter
@@ -69,7 +93,7 @@ type Carrier struct {
 
 	// mutex is taken after the lock of Config.ReadScheduler.
 	mutex sync.Mutex
-	links map[record.WorkerID]*link // guarded by mutex
+	links map[record.WorkerID]*Link // guarded by mutex
 	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
 	fleet, view, kernels []byte
 	// clockOrigin is computeClockOrigin as of the last clock that all links were sent. It is guarded by mutex.
@@ -78,16 +102,16 @@ type Carrier struct {
 	isPoolFlushScheduled bool       // guarded by mutex
 }
 
-// link is the connection of one relay.
-type link struct {
-	conn   *transport.Conn
+// Link is the connection of one relay.
+type Link struct {
+	conn   Conn
 	worker record.WorkerID
 	key    record.PublicKey
 	// revoked is the last that was sent. It is guarded by Carrier.mutex.
 	revoked relayprotocol.RevokedWorkers
 }
 
-func (l *link) sendFrame(kind uint8, body []byte) {
+func (l *Link) sendFrame(kind uint8, body []byte) {
 	if l.conn.Send(kind, body) != nil {
 		_ = l.conn.Close() // The connection tolerates no gap.
 	}
@@ -95,16 +119,19 @@ func (l *link) sendFrame(kind uint8, body []byte) {
 
 // New returns a Carrier. Call Run to keep the own workers informed.
 func New(config Config) *Carrier {
-	return &Carrier{config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*link{}}
+	if config.Clock == nil {
+		config.Clock = systemClock{}
+	}
+	return &Carrier{config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*Link{}}
 }
 
 // ServeConn is the transport.Handler of relayprotocol.SeatProtocol.
 func (c *Carrier) ServeConn(ctx context.Context, conn *transport.Conn) {
-	l := c.openLink(conn)
+	l := c.acceptConn(conn)
 	if l == nil {
 		return
 	}
-	defer c.removeLink(l)
+	defer c.RemoveLink(l)
 	abort := func() { _ = conn.Close() }
 	follower := c.config.OpenFollower(ctx, func(answers []byte) error { return conn.SendBlocking(ctx, relayprotocol.KindAnswers, answers) }, abort)
 	defer follower.Close()
@@ -113,15 +140,15 @@ func (c *Carrier) ServeConn(ctx context.Context, conn *transport.Conn) {
 	for {
 		delivery, err := relayprotocol.ReceiveDelivery(conn)
 		if err == nil && c.config.Interceptor != nil {
-			c.config.Interceptor.InterceptDelivery(l.worker, delivery, func() { _ = c.takeDelivery(l, follower, delivery) }) // A liar tolerates bad deliveries.
-		} else if err != nil || c.takeDelivery(l, follower, delivery) != nil {
+			c.config.Interceptor.InterceptDelivery(l.worker, delivery, func() { _ = c.TakeDelivery(l, follower, delivery) }) // A liar tolerates bad deliveries.
+		} else if err != nil || c.TakeDelivery(l, follower, delivery) != nil {
 			return
 		}
 	}
 }
 
-// openLink returns nil unless conn has the key of a worker that can vote. A worker has one link.
-func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
+// acceptConn returns the result of OpenLink, or nil.
+func (c *Carrier) acceptConn(conn *transport.Conn) *Link {
 	key, hasKey := conn.GetPeerKey()
 	if !hasKey {
 		return nil
@@ -132,12 +159,26 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 	if _ = conn.SetReadDeadline(time.Time{}); err != nil {
 		return nil
 	}
+	account := transport.Account(owner)
+	if owner == c.config.Owner {
+		account = transport.AccountExempt
+		conn.SetMaxQueuedBytes(maxQueuedBytes) // Only an accepted link is sent anything.
+	}
+	opened := c.OpenLink(conn, owner, key)
+	if opened != nil {
+		conn.GetLease().Authenticate(account)
+	}
+	return opened
+}
+
+// OpenLink returns nil unless key is that of a worker of owner that can vote. A worker has one link.
+func (c *Carrier) OpenLink(conn Conn, owner record.Owner, key record.PublicKey) (opened *Link) {
 	c.config.ReadScheduler(func(state *scheduler.Scheduler) {
 		worker, found := state.FindWorkerByKey(owner, key)
 		if !found || !worker.IsDelegated {
 			return
 		}
-		opened = &link{conn: conn, worker: worker.Worker, key: key}
+		opened = &Link{conn: conn, worker: worker.Worker, key: key}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if earlier := c.links[opened.worker]; earlier != nil {
@@ -146,12 +187,9 @@ func (c *Carrier) openLink(conn *transport.Conn) (opened *link) {
 		c.links[opened.worker] = opened
 		opened.sendFrame(relayprotocol.KindClock, c.encodeClock(state))
 		if owner == c.config.Owner {
-			conn.GetLease().Authenticate(transport.AccountExempt)
-			conn.SetMaxQueuedBytes(maxQueuedBytes)
 			c.sendDirectoryLocked(state, opened)
 		} else {
-			conn.GetLease().Authenticate(transport.Account(owner))
-			c.sendRevokedWorkersLocked(state, map[record.WorkerID]*link{opened.worker: opened})
+			c.sendRevokedWorkersLocked(state, map[record.WorkerID]*Link{opened.worker: opened})
 		}
 	})
 	return opened
@@ -165,7 +203,8 @@ func (c *Carrier) encodeClock(state *scheduler.Scheduler) []byte {
 	return codec.Append(nil, clock)
 }
 
-func (c *Carrier) removeLink(l *link) {
+// RemoveLink follows the end of the connection of l.
+func (c *Carrier) RemoveLink(l *Link) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.links[l.worker] == l {
@@ -173,8 +212,8 @@ func (c *Carrier) removeLink(l *link) {
 	}
 }
 
-// takeDelivery returns an error only for a delivery that no honest relay sends.
-func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *relayprotocol.Delivery) error {
+// TakeDelivery returns an error only for a delivery that no honest relay sends.
+func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
 	queries, err := listQueries(l, delivery)
 	if err != nil {
 		return err
@@ -187,7 +226,7 @@ func (c *Carrier) takeDelivery(l *link, follower *deviceapi.Follower, delivery *
 	if !isRival && len(delivery.Observations) > 0 {
 		c.addObservations(delivery.Observations)
 	}
-	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), time.Now()) {
+	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), c.config.Clock.Now()) {
 		return nil
 	}
 	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
@@ -205,7 +244,7 @@ func countEntries(entries *payload.Payload) int {
 	return count
 }
 
-func listQueries(l *link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, _ error) {
+func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, _ error) {
 	if batch := delivery.Batch; batch != nil && (batch.Relay != l.worker || batch.Key != l.key) {
 		return nil, errors.New("the batch is another relay's")
 	}

@@ -83,7 +83,7 @@ func TestRivalsCannotDelayOwnVotesWithTheTokensOfOtherJobs(t *testing.T) {
 				pool.QueueSubmissions([]mempool.Submission{{Submission: submission, RequestDigest: head.Digest}})
 			}
 			delivery := &relayprotocol.Delivery{Votes: slices.Repeat(junkVotes[rival:rival+1], 2*jobsPerStep)}
-			require.NoError(t, c.takeDelivery(&link{worker: junkVotes[rival].Worker}, follower, delivery))
+			require.NoError(t, c.TakeDelivery(&Link{worker: junkVotes[rival].Worker}, follower, delivery))
 		}
 	}
 	require.Greater(t, state.GetStats().IgnoredVotes, uint64(maxTokens), "the carrier has proposed the rivals' votes")

@@ -16,25 +16,31 @@ import (
 
 // This file gives the own workers what they need to relay and accept jobs without this seat.
 
-// directoryInterval spaces the views. Replies to offers carry the fresher loads.
-const directoryInterval = 250 * time.Millisecond
+// DirectoryInterval spaces the views. Replies to offers carry the fresher loads.
+const DirectoryInterval = 250 * time.Millisecond
 
 // Run sends the changes that commits cause, until ctx ends.
 func (c *Carrier) Run(ctx context.Context) {
-	clockTicker := time.NewTicker(clockInterval)
+	clockTicker := time.NewTicker(ClockInterval)
 	defer clockTicker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-clockTicker.C:
-			c.readState(c.sendClockLocked)
+			c.SendClock()
 		case <-c.changed:
-			c.readState(c.followStateLocked)
-			precisetimer.SleepUnlessCanceled(ctx, directoryInterval)
+			c.FollowState()
+			precisetimer.SleepUnlessCanceled(ctx, DirectoryInterval)
 		}
 	}
 }
+
+// SendClock is due every ClockInterval.
+func (c *Carrier) SendClock() { c.readState(c.sendClockLocked) }
+
+// FollowState is due after Publish, at most every DirectoryInterval.
+func (c *Carrier) FollowState() { c.readState(c.followStateLocked) }
 
 // readState calls read with both locks.
 func (c *Carrier) readState(read func(*scheduler.Scheduler)) {
@@ -46,12 +52,12 @@ func (c *Carrier) readState(read func(*scheduler.Scheduler)) {
 }
 
 // computeClockOrigin returns when the log clock would have been 0 if it had never lost time.
-func computeClockOrigin(state *scheduler.Scheduler) time.Time {
-	return time.Now().Add(-time.Duration(state.GetClockMs()) * time.Millisecond)
+func (c *Carrier) computeClockOrigin(state *scheduler.Scheduler) time.Time {
+	return c.config.Clock.Now().Add(-time.Duration(state.GetClockMs()) * time.Millisecond)
 }
 
 func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
-	c.clockOrigin = computeClockOrigin(state)
+	c.clockOrigin = c.computeClockOrigin(state)
 	clock := c.encodeClock(state)
 	for _, l := range c.links {
 		l.sendFrame(relayprotocol.KindClock, clock)
@@ -60,7 +66,7 @@ func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
 
 // followStateLocked closes the links of revoked workers, and sends the own ones what has changed.
 func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
-	if computeClockOrigin(state).Sub(c.clockOrigin).Abs() > maxClockDrift {
+	if c.computeClockOrigin(state).Sub(c.clockOrigin).Abs() > maxClockDrift {
 		c.sendClockLocked(state)
 	}
 	var fleet relayprotocol.Fleet
@@ -103,7 +109,7 @@ func (c *Carrier) sendToOwnWorkersLocked(kind uint8, body []byte) {
 }
 
 // sendDirectoryLocked starts the link of an own worker. A later Publish may repeat older keys, but then also the newer ones.
-func (c *Carrier) sendDirectoryLocked(state *scheduler.Scheduler, l *link) {
+func (c *Carrier) sendDirectoryLocked(state *scheduler.Scheduler, l *Link) {
 	var deviceKeys relayprotocol.DeviceKeys
 	for name, key := range state.IterateDeviceKeys(c.config.Owner) {
 		deviceKeys = append(deviceKeys, relayprotocol.DeviceKey{Name: name, Key: key})
@@ -135,7 +141,7 @@ func (c *Carrier) addObservations(observations relayprotocol.Observations) {
 		return
 	}
 	c.isPoolFlushScheduled = true
-	time.AfterFunc(relay.ReportInterval, func() {
+	c.config.Clock.AfterFunc(relay.ReportInterval, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.isPoolFlushScheduled = false

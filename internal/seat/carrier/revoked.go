@@ -10,7 +10,7 @@ import (
 )
 
 // sendRevokedWorkersLocked tells each rival's relay among links of changes to its owner's revoked workers, since its own seat may be down.
-func (c *Carrier) sendRevokedWorkersLocked(state *scheduler.Scheduler, links map[record.WorkerID]*link) {
+func (c *Carrier) sendRevokedWorkersLocked(state *scheduler.Scheduler, links map[record.WorkerID]*Link) {
 	lists := map[record.Owner]relayprotocol.RevokedWorkers{}
 	for id, l := range links {
 		if id.Owner == c.config.Owner {

@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// maxDeliveryOutputBytes leaves room in a frame for the largest outputs of one more job.
+const maxDeliveryOutputBytes = 256 << 10
+
+// BuildDeliveries merges the messages for one seat, of the relay with key. The caller signs each batch.
+func BuildDeliveries(key record.PublicKey, messages []SendToSeat) (deliveries []*relayprotocol.Delivery) {
+	for len(messages) > 0 {
+		count := countDeliverable(messages)
+		deliveries, messages = append(deliveries, buildDelivery(key, messages[:count])), messages[count:]
+	}
+	return deliveries
+}
+
+// countDeliverable returns how many of messages fit one delivery. One message has at most a vote of each owner.
+func countDeliverable(messages []SendToSeat) (count int) {
+	itemCount, outputBytes := 0, 0
+	for ; count < len(messages) && itemCount <= relayprotocol.MaxDeliveryItems-record.OwnerCount && outputBytes < maxDeliveryOutputBytes; count++ {
+		itemCount += max(len(messages[count].Votes), len(messages[count].Hedges), 1)
+		for _, vote := range messages[count].Votes {
+			outputBytes += len(vote.Output)
+		}
+	}
+	return count
+}
+
+func buildDelivery(key record.PublicKey, messages []SendToSeat) *relayprotocol.Delivery {
+	delivery := new(relayprotocol.Delivery)
+	for _, message := range messages {
+		switch {
+		case message.IsCanceled:
+			delivery.CanceledTags = append(delivery.CanceledTags, message.Tag)
+		case message.Watch != nil:
+			delivery.Watches = append(delivery.Watches, *message.Watch)
+		}
+		if message.Submission != nil || message.Watch != nil { // A seat applies the cancellations last.
+			delivery.CanceledTags = slices.DeleteFunc(delivery.CanceledTags, func(tag uint32) bool { return tag == message.Tag })
+		}
+		if message.Submission != nil || len(message.Hedges) > 0 {
+			if delivery.Batch == nil {
+				delivery.Batch = &payload.RelayBatch{Relay: message.Relay, Key: key, ExpiryMs: message.ExpiryMs}
+			}
+			delivery.Batch.ExpiryMs, delivery.Batch.Hedges = min(delivery.Batch.ExpiryMs, message.ExpiryMs), append(delivery.Batch.Hedges, message.Hedges...)
+		}
+		if message.Submission != nil {
+			delivery.Batch.Submissions, delivery.Tags = append(delivery.Batch.Submissions, *message.Submission), append(delivery.Tags, message.Tag)
+		}
+		if message.Observations != nil {
+			delivery.Observations = message.Observations // Of several, the older ones are stale.
+		}
+		delivery.Votes = append(delivery.Votes, message.Votes...)
+	}
+	return delivery
+}
