@@ -25,6 +25,7 @@ type Directory struct {
 	// policyView is the memory for the policy's argument.
 	policyView placement.View
 	deviceKeys map[string]record.PublicKey
+	kernels    relayprotocol.Kernels
 }
 
 // SetFleet retains fleet.

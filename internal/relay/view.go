@@ -26,6 +26,7 @@ func (r *Relay) proposeWorkers(j *job, includesBusy bool, leniency int) (propose
 		return nil
 	}
 	view := r.buildView(self.Worker, leniency)
+	r.Directory.excludeWorkersWithoutKernel(view, self.Worker, &j.Request)
 	isExcluded := r.excludeWorkers(view, j, includesBusy, leniency)
 	described := placement.NewJob(&j.Request)
 	described.Uplink = placement.Uplink{HasHome: true, HomeIndex: self.Worker.Index}

@@ -34,7 +34,7 @@ const MaxFollowedJobs = 1 << 14
 const MaxDeviceKeys = 1 << 12
 
 const (
-	maxDeliveryBytes   = 1<<20 + MaxDeliveryItems*record.MaxDeclaredOutputBytes
+	maxDeliveryBytes   = 1 << 20
 	maxWorkersPerOwner = 1 << 16
 )
 

@@ -62,7 +62,11 @@ func (i *installer) followApprovals(ctx context.Context) {
 		var digest record.Digest
 		isKernel, path := digest.UnmarshalText([]byte(entry.Name())) == nil, filepath.Join(i.Host.InstallDirectory, entry.Name())
 		if isKernel && !slices.ContainsFunc(expected, func(approved installation) bool { return approved.digest == digest }) {
-			i.Logger.Info("kernel is uninstalled", "digest", digest, "error", deleteInstallation(path))
+			if err := deleteInstallation(path); err != nil {
+				i.Logger.Error("cannot uninstall a kernel", "digest", digest, "error", err)
+			} else {
+				i.Logger.Info("kernel is uninstalled", "digest", digest)
+			}
 		} else if len(i.cancels) == 0 && strings.HasPrefix(entry.Name(), stagingPrefix) {
 			_ = os.RemoveAll(path) // A crash has left it.
 		}

@@ -104,7 +104,7 @@ func (d *deviceChannel) authorizeSubmission(submission *relay.Submission, author
 
 func (w *worker) submitLocked(channel *upload.Channel, submission relay.Submission) {
 	now, digest := w.getRelayTime(), submission.RequestDigest
-	if !w.isRunnable(&submission.Request) {
+	if !w.isRunnable(&submission.Request) || !w.relay.Directory.HasEnoughOffers(&submission.Request) {
 		sendDenial(channel, submission.Subscriber.Tag, deviceprotocol.AnswerUnknown)
 		return
 	}

@@ -66,6 +66,7 @@ func (w *worker) allowsOutput(requestDigest record.Digest, output []byte) bool {
 // applyKernelsLocked takes a message of the own seat.
 func (w *worker) applyKernelsLocked(message *relayprotocol.Kernels) {
 	w.config.Manifest.SetCatalog(message.Catalog)
+	w.relay.Directory.SetKernels(message)
 	w.kernels.SetApprovals(message.Approvals)
 	w.followInputLimitLocked()
 }
