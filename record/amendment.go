@@ -79,7 +79,11 @@ func (p *EpochProof) Code(c *codec.Codec) {
 
 // EndsEpoch reports whether the entry's last record is an amendment.
 func (e *LedgerEntry) EndsEpoch() bool {
-	return len(e.Records) > 0 && e.Records[len(e.Records)-1].Tag() == TagSignedAmendment
+	if len(e.Records) == 0 {
+		return false
+	}
+	_, isAmendment := e.Records[len(e.Records)-1].(*SignedAmendment)
+	return isAmendment
 }
 
 // ProveEpoch returns the proof of the next epoch. The entry must be final, and end its epoch.

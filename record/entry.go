@@ -75,6 +75,9 @@ type LedgerEntry struct {
 	SignedCheckpoint
 	Records []Record
 
+	// encodedRecords is nil unless DecodeSparse has filled the entry.
+	encodedRecords [][]byte
+
 	treeOnce sync.Once
 	tree     merkle.Tree[Digest]
 }
@@ -90,7 +93,7 @@ func (e *LedgerEntry) getTree(id ConsortiumID) merkle.Tree[Digest] {
 		leafHashes := make([]Digest, len(e.Records))
 		hashRecords := func(start int) {
 			for index := start; index < min(start+recordsPerGoroutine, len(e.Records)); index++ {
-				leafHashes[index] = id.HashRecord(e.Records[index])
+				leafHashes[index] = e.hashRecord(id, index)
 			}
 		}
 		var group sync.WaitGroup

@@ -106,6 +106,10 @@ func (id ConsortiumID) hash(value Layout, domain ...byte) Digest {
 	return digest
 }
 
+func (id ConsortiumID) hashEncodedLeaf(tag Tag, body []byte) Digest {
+	return sha256.Sum256(append(id.appendPrefix(append(make([]byte, 0, 1024), merkle.LeafPrefix), tag), body...))
+}
+
 // HashBody returns the digest of a layout whose body is already encoded, such as a block payload.
 func (id ConsortiumID) HashBody(tag Tag, body []byte) Digest {
 	hash := sha256.New()

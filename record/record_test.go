@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -69,5 +70,46 @@ func FuzzDecodeEntry(f *testing.F) {
 		if entry := new(record.LedgerEntry); codec.Decode(data, entry) == nil {
 			require.Equal(t, data, codec.Append(nil, entry))
 		}
+		requireSparseAgreement(t, data)
 	})
+}
+
+// requireSparseAgreement compares DecodeSparse with a full decoding, for a filter that keeps all jobs and one that keeps none.
+func requireSparseAgreement(t *testing.T, data []byte) {
+	for _, keepsJobs := range []bool{false, true} {
+		full, sparse := new(record.LedgerEntry), new(record.LedgerEntry)
+		err := codec.Decode(data, full)
+		require.Equal(t, err, sparse.DecodeSparse(data, func(record.DeviceID) bool { return keepsJobs }))
+		if err != nil {
+			continue
+		}
+		require.Equal(t, full.ComputeRoot(record.ConsortiumID{1}), sparse.ComputeRoot(record.ConsortiumID{1}))
+		require.Equal(t, full.EndsEpoch(), sparse.EndsEpoch())
+		for index, item := range full.Records {
+			isJobRecord := item.Tag() == record.TagAssignment || item.Tag() == record.TagOutcome
+			require.Equal(t, item.Tag() == record.TagCountedVote || isJobRecord && !keepsJobs, sparse.Records[index] == nil)
+			require.Equal(t, codec.Append(nil, item), codec.Append(nil, sparse.GetRecord(index)))
+			expectedDigest, expectedOwner := full.FindVoteSubject(index)
+			digest, owner := sparse.FindVoteSubject(index)
+			require.Equal(t, []any{expectedDigest, expectedOwner}, []any{digest, owner})
+		}
+	}
+}
+
+func TestSparseDecodingAgreesAfterAnyAlteredByte(t *testing.T) {
+	records := newEntryWithEveryRecordType().Records
+	vote := &record.CountedVote{Output: []byte("{}")}
+	vote.RequestDigest, vote.Worker = record.Digest{9}, record.WorkerID{Owner: 2, Index: 5}
+	// The second assignment has no relay, and must not inherit that of the first.
+	second := &record.Assignment{Request: record.Request{JobID: record.JobID{Device: record.DeviceID{Name: "gate"}}, Kernel: "k", Nonce: record.Nonce{1}}}
+	encoded := codec.Append(nil, consortium.NewEntry(nil, append(records, second, vote)...))
+	requireSparseAgreement(t, encoded)
+	for offset := range encoded {
+		requireSparseAgreement(t, encoded[:offset])
+		for _, mask := range []byte{0x01, 0x80} {
+			altered := slices.Clone(encoded)
+			altered[offset] ^= mask
+			requireSparseAgreement(t, altered)
+		}
+	}
 }

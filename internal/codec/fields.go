@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // MaxSafeInteger is the largest integer that every JSON parser represents exactly.
@@ -147,7 +148,7 @@ const minElementBytes = 16
 // List codes at most limit elements. An empty list decodes as nil.
 func List[T any](c *Codec, name string, list *[]T, limit int, codeElement func(*T, *Codec)) {
 	count := c.Length(name, len(*list), limit)
-	if c.decoding && count > 0 {
+	if c.decoding && count > 0 && !c.skipping {
 		*list = make([]T, 0, min(count, len(c.input)/minElementBytes+1))
 	}
 	for index := 0; index < count && c.err == nil; index++ {
@@ -161,7 +162,7 @@ func List[T any](c *Codec, name string, list *[]T, limit int, codeElement func(*
 
 // Pointer codes a value that is always present, allocating it when decoding.
 func Pointer[T any](c *Codec, name string, pointer **T, codeValue func(*T, *Codec)) {
-	if c.decoding {
+	if c.decoding && (*pointer == nil || !c.skipping) {
 		*pointer = new(T)
 	} else if *pointer == nil {
 		c.Failf("%s is missing", name)
@@ -194,7 +195,11 @@ func (c *Codec) Binary(name string, value *string, limit int) {
 	if c.decoding {
 		var raw []byte
 		c.Bytes(name, &raw, limit)
-		*value = string(raw)
+		if c.skipping {
+			*value = unsafe.String(unsafe.SliceData(raw), len(raw))
+		} else {
+			*value = string(raw)
+		}
 	} else {
 		c.Length(name, len(*value), limit)
 		c.output = append(c.output, *value...)

@@ -11,8 +11,11 @@ import (
 // estimateMemoryBytes estimates the heap that an entry retains, with its Merkle trees.
 func estimateMemoryBytes(entry *record.LedgerEntry) int {
 	const entryBytes, leafBytes, recordBytes, endpointBytes, voteBytes, evidenceBytes = 768, 80, 256, 80, 184, 8192
-	bytes := entryBytes + len(entry.Records)*(leafBytes+recordBytes)
+	bytes := entryBytes + len(entry.Records)*leafBytes
 	for _, item := range entry.Records {
+		if item != nil {
+			bytes += recordBytes
+		}
 		switch item := item.(type) {
 		case *record.Assignment:
 			bytes += len(item.Request.Parameters) + len(item.Request.Reference) + (1+len(item.Replicas))*endpointBytes

@@ -40,7 +40,7 @@ func (l *Ledger) proveOutcome(holdEntry entryLoader, entry *record.LedgerEntry, 
 		if err != nil {
 			return nil, err
 		}
-		switch item := held.entry.Records[position.recordIndex].(type) {
+		switch item := held.entry.GetRecord(int(position.recordIndex)).(type) {
 		case *record.CountedVote:
 			built.delegated[index] = item.DelegatedVote
 			built.votes[index] = built.delegated[index].NewSignedVote(outcome.Output)
@@ -76,11 +76,11 @@ func getVoteKey(workerOwner record.Owner, requestDigest *record.Digest) uint64 {
 
 // sortVotes keeps the cost of a certificate logarithmic in the size of the entries with its votes.
 func (h *heldEntry) sortVotes() {
+	h.votes = make([]votePosition, 0, len(h.entry.Records))
 	for recordIndex, item := range h.entry.Records {
-		switch item := item.(type) {
-		case *record.CountedVote:
-			h.votes = append(h.votes, votePosition{getVoteKey(item.Worker.Owner, &item.RequestDigest), uint32(recordIndex), 0})
-		case *record.VoteBatch:
+		if requestDigest, owner := h.entry.FindVoteSubject(recordIndex); requestDigest != nil {
+			h.votes = append(h.votes, votePosition{getVoteKey(owner, requestDigest), uint32(recordIndex), 0})
+		} else if item, isBatch := item.(*record.VoteBatch); isBatch {
 			for voteIndex := range item.Votes {
 				h.votes = append(h.votes, votePosition{getVoteKey(item.Header.Owner, &item.Votes[voteIndex].RequestDigest), uint32(recordIndex), uint32(voteIndex)})
 			}
@@ -112,11 +112,9 @@ func findVote(holdEntry entryLoader, height uint64, workerOwner record.Owner, re
 		if position.key != key {
 			break
 		}
-		var isFound bool
-		switch item := held.entry.Records[position.recordIndex].(type) {
-		case *record.CountedVote:
-			isFound = item.Worker.Owner == workerOwner && item.RequestDigest == *requestDigest
-		case *record.VoteBatch:
+		foundDigest, owner := held.entry.FindVoteSubject(int(position.recordIndex))
+		isFound := foundDigest != nil && owner == workerOwner && *foundDigest == *requestDigest
+		if item, isBatch := held.entry.Records[position.recordIndex].(*record.VoteBatch); isBatch {
 			vote := &item.Votes[position.voteIndex]
 			isFound = item.Header.Owner == workerOwner && vote.RequestDigest == *requestDigest && matchInBatch(vote)
 		}

@@ -134,7 +134,17 @@ func (c *rawChunk) getEncodedEntry(height uint64) []byte { return c.entries[heig
 // decodeEntry decodes the entry at height. The entry's byte strings alias encoded.
 func decodeEntry(encoded []byte, height uint64) (*record.LedgerEntry, error) {
 	entry := new(record.LedgerEntry)
-	if err := codec.Decode(encoded, entry); err != nil {
+	return checkDecodedEntry(entry, codec.Decode(encoded, entry), height)
+}
+
+// decodeSparseEntry is decodeEntry with record.LedgerEntry.DecodeSparse.
+func decodeSparseEntry(encoded []byte, height uint64, selectsDevice func(record.DeviceID) bool) (*record.LedgerEntry, error) {
+	entry := new(record.LedgerEntry)
+	return checkDecodedEntry(entry, entry.DecodeSparse(encoded, selectsDevice), height)
+}
+
+func checkDecodedEntry(entry *record.LedgerEntry, err error, height uint64) (*record.LedgerEntry, error) {
+	if err != nil {
 		return nil, fmt.Errorf("entry at height %d: %w", height, err)
 	}
 	if entry.Checkpoint.Height != height {

@@ -75,8 +75,9 @@ func (r *OutcomeReader) runStep(ctx context.Context, owner record.Owner, step fu
 }
 
 // readEntries returns consecutive entries of heights that include anchorHeight, which is one of its ends. Its errors
-// are those of ReadEntry, and ErrIndexing. It leaves the ledger's caches unchanged.
-func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entryUse) ([]*heldEntry, error) {
+// are those of ReadEntry, and ErrIndexing. It leaves the ledger's caches unchanged. The entries may be sparse, with
+// only the jobs of selectsDevice.
+func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entryUse, selectsDevice func(record.DeviceID) bool) ([]*heldEntry, error) {
 	l := r.ledger
 	if l.hasUncheckedHeight([]uint64{anchorHeight}) {
 		sendSignal(l.chainCheckDue)
@@ -86,7 +87,7 @@ func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entr
 	if err != nil {
 		return nil, err
 	} else if chunk != nil {
-		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)}, use)
+		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)}, use, selectsDevice)
 	}
 	var entries []*heldEntry
 	for byteCount := 0; held != nil && byteCount < maxStepBytes && heights.Contains(held.entry.Checkpoint.Height); {
@@ -97,12 +98,12 @@ func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entr
 }
 
 // decodeEntries returns heights of chunk, verified as far as use requires.
-func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse) ([]*heldEntry, error) {
+func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse, selectsDevice func(record.DeviceID) bool) ([]*heldEntry, error) {
 	l, id := r.ledger, r.ledger.directory.consortium
 	if use == useRecords && !chunk.source.isTrusted {
 		// One checkpoint's signatures and the chain of digests prove all records, at a quarter of the cost.
 		entries, err := r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-			entry, err := decodeEntry(encoded, height)
+			entry, err := decodeSparseEntry(encoded, height, selectsDevice)
 			if err == nil && (int(entry.Checkpoint.RecordCount) != len(entry.Records) || entry.Checkpoint.RecordsRoot != entry.ComputeRoot(id)) {
 				err = errAltered
 			}
@@ -113,7 +114,8 @@ func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryU
 		}
 	}
 	return r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-		entry, err := l.decodeStoredEntry(chunk.source, encoded, height)
+		entry, err := decodeSparseEntry(encoded, height, selectsDevice)
+		entry, err = l.checkStoredEntry(chunk.source, height, entry, err)
 		held := &heldEntry{entry: entry}
 		if err == nil && use == useManyProofs {
 			entry.ComputeRoot(id)
@@ -208,7 +210,7 @@ func (r *OutcomeReader) findResumePositions(ctx context.Context, payer record.Ow
 	for height := firstHeight; err == nil && clockMs <= deadlineMs && height <= r.ledger.GetLastHeight(); {
 		var entries []*heldEntry
 		err = r.runStep(ctx, payer, func() (err error) {
-			entries, err = r.readEntries(Range{height, AllHeights.Last}, height, useRecords)
+			entries, err = r.readEntries(Range{height, AllHeights.Last}, height, useRecords, func(record.DeviceID) bool { return true })
 			return err
 		})
 		for index := 0; err == nil && index < len(entries); index, height = index+1, height+1 {

@@ -114,7 +114,7 @@ func BenchmarkScanOutcomes(b *testing.B) {
 	const jobCount = 150_000
 	path := b.TempDir()
 	l := openOnDisk(b, path)
-	for entry := range ledgertest.GenerateEntries(consortium, ledgertest.Options{JobCount: jobCount, HasOnlySeatVotes: true}) {
+	for entry := range ledgertest.GenerateEntries(consortium, ledgertest.Options{JobCount: jobCount, JobsPerEntry: 100, HasUnsignedWorkerVotes: true}) {
 		require.NoError(b, l.Append(entry))
 	}
 	for _, state := range []string{"running", "restarted"} {

@@ -109,7 +109,7 @@ func (s *OutcomeScan) newRead(ctx context.Context, height uint64) func() ([]*hel
 	}
 	return sync.OnceValues(func() (entries []*heldEntry, err error) {
 		err = s.reader.runStep(ctx, s.options.Owner, func() (err error) {
-			entries, err = s.reader.readEntries(Range{height, AllHeights.Last}, height, use)
+			entries, err = s.reader.readEntries(Range{height, AllHeights.Last}, height, use, s.isSelected)
 			return err
 		})
 		return entries, err
@@ -198,7 +198,7 @@ func (s *OutcomeScan) readBackward() error {
 	if s.lowestHeight <= 1 {
 		return fmt.Errorf("the outcome at height %d and index %d has no assignment", s.next.Height, s.next.Index)
 	}
-	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1, useRecords)
+	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1, useRecords, s.isSelected)
 	if err != nil {
 		return fmt.Errorf("assignment of the outcome at height %d: %w", s.next.Height, err)
 	}

@@ -55,6 +55,11 @@ func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
 // decodeStoredEntry decodes and verifies an entry of source. It turns the chunk of an invalid one into a gap.
 func (l *Ledger) decodeStoredEntry(source segment, encoded []byte, height uint64) (*record.LedgerEntry, error) {
 	entry, err := decodeEntry(encoded, height)
+	return l.checkStoredEntry(source, height, entry, err)
+}
+
+// checkStoredEntry is the rest of decodeStoredEntry, and takes the results of the decoding.
+func (l *Ledger) checkStoredEntry(source segment, height uint64, entry *record.LedgerEntry, err error) (*record.LedgerEntry, error) {
 	if err != nil {
 		err = fmt.Errorf("%w: %w", errAltered, err)
 	} else if !source.isTrusted {
