@@ -93,8 +93,12 @@ func TestSeatsWithDifferentPoliciesAgree(t *testing.T) {
 }
 
 // readCounter returns the value of a metric at seat. name includes the labels.
-func (c *testCluster) readCounter(seat record.Owner, name string) (value int) {
-	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+c.OperatorAddresses[seat]+"/metrics", nil)
+func (c *testCluster) readCounter(seat record.Owner, name string) int {
+	return c.readMetric(c.OperatorAddresses[seat], name)
+}
+
+func (c *testCluster) readMetric(address, name string) (value int) {
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+address+"/metrics", nil)
 	require.NoError(c.t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(c.t, err)

@@ -80,7 +80,7 @@ type Relay struct {
 }
 
 // Stats counts a Relay's events.
-type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves uint64 }
+type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves, EarlyProofs uint64 }
 
 // job is a request from its arrival until endedJobRetention after its end.
 type job struct {

@@ -385,3 +385,19 @@ func TestRelayFinishesAJobThatAnotherHasLogged(t *testing.T) {
 		require.Equal(t, isAcked, p.countSubmissions() == 0)
 	}
 }
+
+func TestEarlyOutcomeWithoutAnAckChangesNothing(t *testing.T) {
+	p := newPort(t, 1)
+	j := p.submit("a", time.Millisecond)
+	var sendOutcome func()
+	sendOutcome = func() {
+		if tag, isFollowed := p.seats[0].followed[j]; isFollowed {
+			p.relay.HandleEarlyAnswer(p.now, 0, &deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Tag: tag})
+		} else {
+			p.schedule(100*time.Microsecond, sendOutcome)
+		}
+	}
+	sendOutcome()
+	require.Len(t, p.runUntilIdle(), 1)
+	require.Zero(t, p.relay.GetStats())
+}

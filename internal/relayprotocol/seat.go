@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -49,6 +50,9 @@ const (
 	KindDeviceKeys
 	KindKernels
 	KindObservations
+	// KindEcho has no body.
+	KindEcho
+	KindEarlyProofs
 )
 
 // Delivery is what a relay gives a seat.
@@ -62,6 +66,8 @@ type Delivery struct {
 	CanceledTags []uint32
 	// Observations go only to the own seat.
 	Observations Observations
+	// IsProbe asks for an Echo. IsDistant asks for early proofs, until a delivery without it.
+	IsProbe, IsDistant bool
 }
 
 // Watch asks for the proofs of a request that this seat need not propose.
@@ -89,6 +95,8 @@ func (d *Delivery) Code(c *codec.Codec) {
 	}
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
 	d.Observations.Code(c)
+	c.Bool(&d.IsProbe)
+	c.Bool(&d.IsDistant)
 }
 
 // GetSubmissions returns those of the batch, if any.
@@ -131,8 +139,8 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 	return codec.Decode(body, value)
 }
 
-// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations. A seat sends the last
-// five only to its own workers, and *RevokedWorkers only to the others.
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Echo, *earlyproof.Message, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations.
+// A seat sends the last five only to its own workers, and *RevokedWorkers only to the others.
 func ReceiveFromSeat(conn *transport.Conn) (codec.Value, error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
@@ -146,6 +154,12 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	switch kind {
 	case KindAnswers:
 		message = new(deviceprotocol.AnswerBatch)
+	case KindEcho:
+		message = new(Echo)
+	case KindEarlyProofs:
+		if message = new(earlyproof.Message); len(body) > earlyproof.MaxMessageBytes {
+			return nil, fmt.Errorf("early proofs have %d bytes, the limit is %d", len(body), earlyproof.MaxMessageBytes)
+		}
 	case KindClock:
 		message = new(Clock)
 	case KindFleet:
@@ -165,6 +179,12 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	}
 	return message, codec.Decode(body, message)
 }
+
+// Echo answers Delivery.IsProbe.
+type Echo struct{}
+
+// Code lists no field.
+func (*Echo) Code(*codec.Codec) {}
 
 // Clock is the log time of the seat's last commit. It is not a Unix time.
 type Clock struct{ TimeMs uint64 }

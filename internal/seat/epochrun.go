@@ -66,7 +66,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 		Manifest: m, Owner: owner, Logger: logger, State: s.state, Mempool: s.mempool, Intake: s.intake, Dispatcher: s.dispatcher, Carrier: s.carrier,
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: epochConfig.SigningKey, Peers: run.peers, Ledger: s.ledger, Snapshots: s.snapshots,
-			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
+			SignedHeight: s.signedHeight, Publish: s.publishStep, PublishSignature: s.carrier.PublishSignature, ReportEvidence: s.evidence.ReportEvidence,
 			ReportSnapshot: func(position []byte) error { return run.engine.ReportSnapshot(position) },
 			PruneWAL:       func(position []byte) error { return run.engine.Prune(position) },
 			EndEpoch:       func(last *statesync.Snapshot) { run.computed <- last },

@@ -28,6 +28,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -148,11 +149,16 @@ type worker struct {
 	replica      *relay.Replica
 	carriers     [record.OwnerCount]carrierLink
 	fleetSources fleetSources
+	distance     earlyproof.DistanceMeter
 	// relayTimerAt is when relayTimer fires, or 0.
 	relayTimer   *time.Timer
 	relayTimerAt time.Duration
 
 	isIdleReviewScheduled bool
+
+	// assemblerMutex is taken before mutex.
+	assemblerMutex sync.Mutex
+	assembler      *earlyproof.Assembler // guarded by assemblerMutex
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test
@@ -213,6 +219,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 	w := &worker{
 		config:        cfg,
 		Options:       options,
+		assembler:     earlyproof.NewAssembler(cfg.Manifest),
 		recorder:      jobtrace.NewRecorder(options.Tracer, historyEventCount),
 		publicKey:     record.GetPublicKey(cfg.Key),
 		server:        transport.NewServer(cfg.Key),

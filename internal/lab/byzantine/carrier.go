@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
@@ -41,6 +42,7 @@ type heldDelivery struct {
 type faultyCarrier struct {
 	seat                                       *faultySeat
 	censor, hold, replay, ignore, lieAboutTime *behavior
+	equivocate, withhold                       *behavior
 	needRequests                               []*behavior
 
 	mutex sync.Mutex
@@ -53,6 +55,7 @@ func newFaultyCarrier(s *faultySeat) *faultyCarrier {
 	return &faultyCarrier{
 		seat: s, censor: s.newBehavior(faults.Censor), hold: s.newBehavior(faults.HoldBatches), replay: s.newBehavior(faults.ReplayBatches),
 		ignore: s.newBehavior(faults.IgnoreRelays), lieAboutTime: s.newBehavior(faults.LieAboutTime), needRequests: s.listRequestBehaviors(),
+		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks),
 	}
 }
 
@@ -150,4 +153,17 @@ func (c *faultyCarrier) EditClock(clock *relayprotocol.Clock) {
 		clock.TimeMs = period % 2 * codec.MaxSafeInteger
 		c.lieAboutTime.countVariant("carrier_clock")
 	}
+}
+
+// FilterEarlyProofs implements carrier.Interceptor.
+func (c *faultyCarrier) FilterEarlyProofs(message *earlyproof.Message) bool {
+	if c.equivocate.isActive() {
+		message.Signature[0]++
+		c.equivocate.countVariant("early_proof")
+	}
+	if c.withhold.isActive() {
+		c.withhold.countVariant("early_proof")
+		return false
+	}
+	return true
 }

@@ -14,10 +14,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
@@ -82,6 +84,8 @@ type Interceptor interface {
 	InterceptDelivery(relay record.WorkerID, delivery *relayprotocol.Delivery, take func())
 	// EditClock may change what the relays are told.
 	EditClock(*relayprotocol.Clock)
+	// FilterEarlyProofs may change the signature of message, and reports whether it is sent.
+	FilterEarlyProofs(message *earlyproof.Message) bool
 }
 
 // Carrier is safe for concurrent use. Only Run and ServeConn do I/O, so the simulator calls the other methods itself.
@@ -90,6 +94,9 @@ type Carrier struct {
 	meter  meter
 	// changed wakes Run after a commit.
 	changed chan struct{}
+
+	builderMutex sync.Mutex
+	builder      *earlyproof.Builder // guarded by builderMutex
 
 	// mutex is taken after the lock of Config.ReadScheduler.
 	mutex sync.Mutex
@@ -109,6 +116,8 @@ type Link struct {
 	key    record.PublicKey
 	// revoked is the last that was sent. It is guarded by Carrier.mutex.
 	revoked relayprotocol.RevokedWorkers
+	// isDistant is that of the last delivery.
+	isDistant atomic.Bool
 }
 
 func (l *Link) sendFrame(kind uint8, body []byte) {
@@ -122,7 +131,9 @@ func New(config Config) *Carrier {
 	if config.Clock == nil {
 		config.Clock = systemClock{}
 	}
-	return &Carrier{config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*Link{}}
+	return &Carrier{
+		config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*Link{}, builder: earlyproof.NewBuilder(config.Manifest.ID(), config.Owner),
+	}
 }
 
 // ServeConn is the transport.Handler of relayprotocol.SeatProtocol.
@@ -214,6 +225,7 @@ func (c *Carrier) RemoveLink(l *Link) {
 
 // TakeDelivery returns an error only for a delivery that no honest relay sends.
 func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
+	l.answerProbe(delivery)
 	queries, err := listQueries(l, delivery)
 	if err != nil {
 		return err
