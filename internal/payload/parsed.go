@@ -23,6 +23,9 @@ type Parsed struct {
 	digestsOnce sync.Once
 	digests     []record.Digest
 
+	commitmentsOnce sync.Once
+	commitments     []record.Digest
+
 	// isAttested is set by a SharedCheck.
 	isAttested                           atomic.Bool
 	submissionsMutex                     sync.Mutex
@@ -76,4 +79,20 @@ func (p *Parsed) GetRequestDigests() []record.Digest {
 		}
 	})
 	return p.digests
+}
+
+// GetCommitments returns the WorkerVote.Commitment of each vote, or nil if decoding fails.
+func (p *Parsed) GetCommitments() []record.Digest {
+	p.commitmentsOnce.Do(func() {
+		if payload, err := p.GetPayload(); err == nil {
+			p.commitments = computeCommitments(p.manifest.ID(), payload.Votes)
+		}
+	})
+	return p.commitments
+}
+
+// PrepareDigests computes the digests that the scheduler needs, whose one goroutine bounds the log's rate.
+func (p *Parsed) PrepareDigests() {
+	p.GetRequestDigests()
+	p.GetCommitments()
 }

@@ -28,7 +28,7 @@ func (p *Parsed) VerifyVotes() bool {
 	p.votesOnce.Do(func() {
 		payload, err := p.GetPayload()
 		p.votesValid = err == nil && (p.verified.Load() || verifyInParallel(len(payload.Votes), signaturesPerBatch/signaturesPerVote, func(start, end int) bool {
-			return verifyVotes(p.manifest.ID(), payload.Votes[start:end])
+			return verifyVotes(p.manifest.ID(), payload.Votes[start:end], p.GetCommitments()[start:end])
 		}))
 	})
 	return p.votesValid

@@ -3,6 +3,7 @@ package payload
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
@@ -31,20 +32,38 @@ func SignVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote) 
 
 // GetWorkerVote returns what the worker has signed, if it has this build's kernels.
 func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
-	return record.WorkerVote{
-		RequestDigest: v.RequestDigest, Worker: v.Worker, KernelRevision: kernel.Revision,
-		Commitment: id.ComputeCommitment(v.RequestDigest, v.Worker.Owner, v.Output),
+	return v.BuildWorkerVote(id.ComputeCommitment(v.RequestDigest, v.Worker.Owner, v.Output))
+}
+
+// BuildWorkerVote is GetWorkerVote for a known commitment.
+func (v *Vote) BuildWorkerVote(commitment record.Digest) record.WorkerVote {
+	return record.WorkerVote{RequestDigest: v.RequestDigest, Worker: v.Worker, KernelRevision: kernel.Revision, Commitment: commitment}
+}
+
+// computeCommitments hashes an output once for consecutive votes that share it.
+func computeCommitments(id record.ConsortiumID, votes []Vote) []record.Digest {
+	commitments := make([]record.Digest, len(votes))
+	var outputDigest record.Digest
+	for index := range votes {
+		vote := &votes[index]
+		if index == 0 || !bytes.Equal(vote.Output, votes[index-1].Output) {
+			outputDigest = sha256.Sum256(vote.Output)
+		}
+		commitments[index] = id.HashCommitment(record.OutputCommitment{RequestDigest: vote.RequestDigest, Owner: vote.Worker.Owner, OutputDigest: outputDigest})
 	}
+	return commitments
 }
 
 // Verify checks the signature.
-func (v *Vote) Verify(id record.ConsortiumID) bool { return verifyVotes(id, []Vote{*v}) }
+func (v *Vote) Verify(id record.ConsortiumID) bool {
+	return signature.VerifyStrict(v.Key, id.AppendLayout(make([]byte, 0, 128), new(v.GetWorkerVote(id))), v.Signature)
+}
 
-func verifyVotes(id record.ConsortiumID, votes []Vote) bool {
+func verifyVotes(id record.ConsortiumID, votes []Vote, commitments []record.Digest) bool {
 	batch, message := signature.NewStrictBatch(len(votes)), make([]byte, 0, 192)
 	var signed record.WorkerVote
 	for index := range votes {
-		signed = votes[index].GetWorkerVote(id)
+		signed = votes[index].BuildWorkerVote(commitments[index])
 		message = id.AppendLayout(message[:0], &signed)
 		batch.Add(votes[index].Key, message, votes[index].Signature)
 	}

@@ -79,10 +79,10 @@ func (s *Scheduler) applyVotes(block *blockState) {
 		s.chargeJunk(block.Author, bucket, len(votes))
 		return
 	}
-	counted := make([]record.CountedVote, len(votes))
+	counted, commitments := make([]record.CountedVote, len(votes)), block.Payload.GetCommitments()
 	hasRelayBatches := slices.ContainsFunc(s.blocks, func(other blockState) bool { return len(other.entries.RelayBatches) > 0 })
 	for index := range votes {
-		next := proposedVote{block.Author, &votes[index], &counted[index]}
+		next := proposedVote{block.Author, &votes[index], &commitments[index], &counted[index]}
 		if j := s.jobs.table.byDigest[next.RequestDigest]; hasRelayBatches && (j == nil || j.isUnassigned(next.Worker.Owner)) {
 			s.postponedVotes = append(s.postponedVotes, next)
 		} else {
@@ -95,7 +95,8 @@ func (s *Scheduler) applyVotes(block *blockState) {
 type proposedVote struct {
 	author record.Owner
 	*payload.Vote
-	counted *record.CountedVote
+	commitment *record.Digest
+	counted    *record.CountedVote
 }
 
 // countPostponedVotes follows the submissions, so that a run that ends before its batch is ordered takes one commit.
@@ -120,7 +121,7 @@ func (s *Scheduler) applyVote(vote proposedVote) {
 		return
 	}
 	vote.counted.DelegatedVote = record.DelegatedVote{
-		WorkerVote: vote.GetWorkerVote(s.manifest.ID()), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
+		WorkerVote: vote.BuildWorkerVote(*vote.commitment), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
 	}
 	if j.findOutput(j.getOutputKey(vote.Output)) < 0 {
 		vote.counted.Output = vote.Output

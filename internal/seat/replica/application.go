@@ -91,6 +91,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	if author == a.Owner {
 		if own := a.Mempool.FindOwnPayload(block.Payload); own != nil {
 			block.Attachment = own
+			own.PrepareDigests()
 			return
 		}
 	}
@@ -99,6 +100,7 @@ func (a *Application) PrefetchPayload(block *consensus.Block) {
 	allowed := a.prefetch.admitBlock(block)
 	if allowed.Requests && allowed.Votes {
 		a.Signatures.AddBlock(&block.Header, parsed, block.Header.Round > a.commitRound.Load()+maxTimelyLeadRounds)
+		parsed.PrepareDigests()
 	}
 }
 
