@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -25,7 +28,7 @@ func startPolicyServer(t *testing.T, handler http.HandlerFunc) string {
 	return server.Listener.Addr().String()
 }
 
-// policyCluster has one device, of policyDeviceOwner.
+// policyCluster has one device, of policyDeviceOwner, which submits at the seats.
 type policyCluster struct {
 	*testCluster
 	device   *client.Device
@@ -40,7 +43,11 @@ func startPolicyCluster(t *testing.T, address string, timeBudget time.Duration) 
 	c := startCluster(t, localcluster.Spec{EditSeat: func(_ localcluster.Node, file *config.SeatFile) {
 		file.Placement = config.Placement{Policy: config.ExternalPolicy, ExternalAddress: address, TimeBudget: config.Duration{Duration: timeBudget}}
 	}})
-	device, identity := c.enrollDevice(policyDeviceOwner, "camera")
+	_, identity := c.enrollDevice(policyDeviceOwner, "camera")
+	direct := client.New(c.Manifest, client.Options{DirectUpload: true})
+	t.Cleanup(direct.Close)
+	device, err := direct.NewDevice(identity)
+	require.NoError(t, err)
 	return &policyCluster{testCluster: c, device: device, identity: identity}
 }
 
@@ -115,4 +122,36 @@ func TestLyingPolicyIsRepaired(t *testing.T) {
 		owners[owner] = true
 	}
 	require.Len(t, owners, record.VoteQuorum)
+}
+
+func TestSeatsPolicySteersItsRelaysUntilTheSeatStops(t *testing.T) {
+	address := startPolicyServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		var call struct{ Jobs []placement.Job }
+		if json.NewDecoder(request.Body).Decode(&call) == nil && len(call.Jobs) == 1 && call.Jobs[0].Uplink.HasHome && call.Jobs[0].DeviceOwner == policyDeviceOwner {
+			_, _ = io.WriteString(writer, `{"proposals": [{"replicas": [{"owner": 5}, {"owner": 1}, {"owner": 3}]}]}`)
+		}
+	})
+	c := startPolicyCluster(t, address, 100*time.Millisecond)
+	device := c.openRelayedDevice(c.identity)
+	// A busy machine can delay a proposal, or an answer to an offer.
+	for matchCount := 0; matchCount < 3; {
+		if ack, _ := device.runThroughRelay(newJob(1)); slices.Equal(listReplicaOwners(ack.Record), []record.Owner{5, 1, 3}) {
+			matchCount++
+		}
+	}
+	require.NoError(t, c.Pause(c.ListNames(localcluster.RoleSeat, policyDeviceOwner)...))
+	device.runThroughRelay(newJob(2))
+}
+
+func TestRelaysAddTheExtraReplicasOfTheirSeat(t *testing.T) {
+	c := startCluster(t, localcluster.Spec{EditSeat: func(_ localcluster.Node, file *config.SeatFile) { file.Placement.ExtraReplicas = 2 }})
+	_, identity := c.enrollDevice(0, "camera")
+	device := c.openRelayedDevice(identity)
+	for replicaCount := 0; replicaCount < record.VoteQuorum+2; {
+		ack, result := device.runThroughRelay(newJob(1))
+		replicaCount = len(ack.Record.Replicas)
+		for _, extension := range c.fetchJob(identity, result.JobID, 0).Extensions {
+			replicaCount += len(extension.Record.Replicas)
+		}
+	}
 }

@@ -28,7 +28,8 @@ const (
 
 // binding is a job's search for replicas.
 type binding struct {
-	runs []*run
+	runs     []*run
+	proposal proposal
 	// busyWorkers have replied Busy. failedWorkers have given another refusal, or none in time.
 	busyWorkers, failedWorkers []record.WorkerID
 	// fullOwners have replied Full.
@@ -89,6 +90,7 @@ func (r *Relay) completeBinding(j *job) {
 		}
 	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
+	case r.awaitsProposal(j):
 	case r.addRuns(j, record.VoteQuorum-len(j.runs), maxLeniency):
 		workers := j.listWorkers()
 		for index, open := range j.runs {
@@ -125,6 +127,7 @@ func (b *binding) listWorkers() []record.WorkerID {
 // addRuns appends up to count runs on further owners, and reports whether it found that many.
 func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 	expectedCount, mayQueue := len(j.runs)+count, len(j.busyWorkers) >= maxBusyReplies || r.now < r.binder.busyUntil
+	r.addProposedRuns(j, expectedCount, mayQueue)
 	// Waiting at a trusted worker is better than a free slot at one that withholds.
 	for leniency := -1; leniency <= lastLeniency && len(j.runs) < expectedCount; leniency++ {
 		for _, endpoint := range r.proposeWorkers(j, mayQueue, max(leniency, 0)) {

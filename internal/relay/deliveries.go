@@ -36,6 +36,8 @@ func buildDelivery(key record.PublicKey, messages []SendToSeat) *relayprotocol.D
 	delivery := new(relayprotocol.Delivery)
 	for _, message := range messages {
 		switch {
+		case message.ProposalQuery != nil:
+			delivery.ProposalQueries = append(delivery.ProposalQueries, *message.ProposalQuery)
 		case message.IsCanceled:
 			delivery.CanceledTags = append(delivery.CanceledTags, message.Tag)
 		case message.Watch != nil:

@@ -71,6 +71,8 @@ type port struct {
 	// getVerdict returns 0 for no reply. Nil accepts every offer.
 	getVerdict   func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict
 	stalledUntil time.Duration
+	// answerQuery is the own seat's placement policy.
+	answerQuery func(*relayprotocol.ProposalQuery)
 	// getWorker may be nil.
 	getWorker  func(record.WorkerID) workerModel
 	inputBytes uint32
@@ -279,6 +281,11 @@ func (p *port) findJob(id record.JobID) *modelJob {
 }
 
 func (p *port) deliverToSeat(message SendToSeat) {
+	if message.ProposalQuery != nil {
+		require.Zero(p.t, message.Seat)
+		p.answerQuery(message.ProposalQuery)
+		return
+	}
 	seat := &p.seats[message.Seat]
 	if submission := message.Submission; submission != nil {
 		seat.submissionCount++

@@ -73,6 +73,7 @@ type Relay struct {
 	timers   jobHeap
 
 	binder   binder
+	proposer proposer
 	hedger   hedger
 	delays   delayTable
 	carriers carriers

@@ -34,7 +34,7 @@ func (r *Relay) updateTimer(j *job) {
 		return
 	}
 	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.hedgeRetryAt, j.flushAt, j.proofDueAt)
+		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.proposal.dueAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
 		for _, open := range j.runs {
 			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
 		}

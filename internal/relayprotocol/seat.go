@@ -64,8 +64,9 @@ type Delivery struct {
 	Votes   []payload.Vote
 	// CanceledTags end subscriptions.
 	CanceledTags []uint32
-	// Observations go only to the own seat.
-	Observations Observations
+	// Observations and ProposalQueries go only to the own seat.
+	Observations    Observations
+	ProposalQueries []ProposalQuery
 	// IsProbe asks for an Echo. IsDistant asks for early proofs, until a delivery without it.
 	IsProbe, IsDistant bool
 }
@@ -95,6 +96,7 @@ func (d *Delivery) Code(c *codec.Codec) {
 	}
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
 	d.Observations.Code(c)
+	codec.List(c, "proposal queries", &d.ProposalQueries, MaxDeliveryItems, (*ProposalQuery).Code)
 	c.Bool(&d.IsProbe)
 	c.Bool(&d.IsDistant)
 }
@@ -166,6 +168,10 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 		message = new(Fleet)
 	case KindView:
 		message = new(View)
+	case KindPlacementSettings:
+		message = new(PlacementSettings)
+	case KindProposals:
+		message = new(Proposals)
 	case KindRevokedWorkers:
 		message = new(RevokedWorkers)
 	case KindDeviceKeys:

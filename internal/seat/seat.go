@@ -227,6 +227,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	})
 	s.carrier = carrier.New(carrier.Config{
 		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed,
+		Placement: convertPlacement(s.config.Placement), RequestProposals: s.intake.RequestProposals,
 		OpenFollower: func(ctx context.Context, send func([]byte) error, abort func()) carrier.Follower {
 			return s.deviceAPI.OpenFollower(ctx, send, abort)
 		},

@@ -212,6 +212,10 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 	switch message := message.(type) {
 	case *relayprotocol.Fleet:
 		w.setFleetLocked(message)
+	case *relayprotocol.PlacementSettings:
+		w.relay.SetPlacement(message)
+	case *relayprotocol.Proposals:
+		w.relay.HandleProposals(now, *message)
 	case *relayprotocol.View:
 		w.relay.Directory.SetView(now, message)
 	case *relayprotocol.Kernels:

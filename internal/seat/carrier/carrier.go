@@ -26,6 +26,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -47,6 +48,9 @@ type Config struct {
 	// Queue takes the entries of an owner's relay for the next block.
 	Queue        func(record.Owner, []payload.RelayBatch, []payload.Vote)
 	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) Follower
+	// Placement goes to the own relays. RequestProposals answers their queries, as Intake.RequestProposals does.
+	Placement        relayprotocol.PlacementSettings
+	RequestProposals func([]placement.Job, func([]placement.Proposal))
 	// IsReady is false while this seat's blocks would not be ordered soon.
 	IsReady func() bool
 	// Interceptor is nil except in tests and the lab.
@@ -198,6 +202,7 @@ func (c *Carrier) OpenLink(conn Conn, owner record.Owner, key record.PublicKey) 
 		c.links[opened.worker] = opened
 		opened.sendFrame(relayprotocol.KindClock, c.encodeClock(state))
 		if owner == c.config.Owner {
+			opened.sendFrame(relayprotocol.KindPlacementSettings, codec.Append(nil, &c.config.Placement))
 			c.sendDirectoryLocked(state, opened)
 		} else {
 			c.sendRevokedWorkersLocked(state, map[record.WorkerID]*Link{opened.worker: opened})
@@ -235,6 +240,9 @@ func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotoc
 	}
 	entries := c.selectEntries(delivery)
 	isRival := l.worker.Owner != c.config.Owner
+	if !isRival && len(delivery.ProposalQueries) > 0 {
+		c.answerProposalQueries(l, delivery.ProposalQueries)
+	}
 	if !isRival && len(delivery.Observations) > 0 {
 		c.addObservations(delivery.Observations)
 	}

@@ -87,6 +87,8 @@ type Intake struct {
 	waiting      []*waitingRequest    // oldest first; guarded by mutex
 	unplaced     []mempool.Submission // guarded by mutex
 	unplacedJobs []placement.Job      // one for each of unplaced; guarded by mutex
+	relayJobs    []placement.Job      // those of relayQueries; guarded by mutex
+	relayQueries []relayQuery         // guarded by mutex
 	stats        Stats                // guarded by mutex
 	// atCapacityUntil is how long each device owner's requests get the admission test before their
 	// signature check. Guarded by mutex.
@@ -171,10 +173,7 @@ func (in *Intake) Submit(requests []Request) []Verdict {
 	})
 	in.Window.setUnordered(in.chains.ownerCounts)
 	if len(in.unplaced) > 0 {
-		select {
-		case in.wakePlacer <- struct{}{}:
-		default:
-		}
+		in.notifyPlacer()
 	}
 	return verdicts
 }

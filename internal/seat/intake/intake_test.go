@@ -270,3 +270,40 @@ func TestReplayOfARequestThatTheLogSkippedIsMarkedAsReadmitted(t *testing.T) {
 		}
 	})
 }
+
+// costPolicy proposes the worker whose index is the job's cost.
+type costPolicy struct{}
+
+func (costPolicy) Propose(_ context.Context, _ *placement.View, jobs []placement.Job) (proposals []placement.Proposal, _ error) {
+	time.Sleep(time.Millisecond)
+	for _, job := range jobs {
+		proposals = append(proposals, placement.Proposal{Replicas: []record.WorkerID{{Owner: 1, Index: uint16(job.CostMs)}}})
+	}
+	return proposals, nil
+}
+
+func TestRelaysShareThePolicysCallsWithSubmissions(t *testing.T) {
+	runHarness(t, costPolicy{}, func(t *testing.T, h *harness) {
+		var answers [][]uint16
+		request := func(jobs ...placement.Job) {
+			h.RequestProposals(jobs, func(proposals []placement.Proposal) {
+				var indexes []uint16
+				for _, proposal := range proposals {
+					indexes = append(indexes, proposal.Replicas[0].Index)
+				}
+				answers = append(answers, indexes)
+			})
+		}
+		request(placement.Job{CostMs: 1})
+		synctest.Wait()
+		request(placement.Job{CostMs: 2}, placement.Job{CostMs: 3})
+		h.submit(signChain(1, "", 0)...)
+		request(make([]placement.Job, maxRelayJobs)...)
+		request(placement.Job{CostMs: 4})
+		time.Sleep(2 * time.Millisecond)
+		entries, err := payload.Decode(h.takePayload())
+		require.NoError(t, err)
+		require.EqualValues(t, 1000, entries.Submissions[0].Proposal.Replicas[0].Index)
+		require.Equal(t, [][]uint16{{1}, {2, 3}, {4}}, answers)
+	})
+}

@@ -12,8 +12,35 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Run places admitted requests until ctx ends. What arrives during one call of the policy forms the
-// next batch, so a slow policy adds latency but does not limit the rate.
+// maxRelayJobs bounds the jobs of relays that wait for the policy.
+const maxRelayJobs = 4096
+
+// relayQuery holds jobs that a relay places itself, with the policy's advice.
+type relayQuery struct {
+	jobCount int
+	answer   func([]placement.Proposal)
+}
+
+// RequestProposals adds jobs to the policy's next call, and passes their proposals to answer, which must not block.
+// Beyond maxRelayJobs it does nothing, and the relay's timeout applies.
+func (in *Intake) RequestProposals(jobs []placement.Job, answer func([]placement.Proposal)) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if len(in.relayJobs)+len(jobs) <= maxRelayJobs {
+		in.relayJobs, in.relayQueries = append(in.relayJobs, jobs...), append(in.relayQueries, relayQuery{len(jobs), answer})
+		in.notifyPlacer()
+	}
+}
+
+func (in *Intake) notifyPlacer() {
+	select {
+	case in.wakePlacer <- struct{}{}:
+	default:
+	}
+}
+
+// Run places admitted requests and the jobs of RequestProposals until ctx ends. What arrives during one call of the
+// policy forms the next batch, so a slow policy adds latency but does not limit the rate.
 func (in *Intake) Run(ctx context.Context) {
 	var view placement.View
 	var batch []mempool.Submission
@@ -26,35 +53,47 @@ func (in *Intake) Run(ctx context.Context) {
 		}
 		in.mutex.Lock()
 		batch, in.unplaced = in.unplaced, batch[:0]
-		jobs, in.unplacedJobs = in.unplacedJobs, jobs[:0]
+		jobs, in.unplacedJobs = append(in.unplacedJobs, in.relayJobs...), jobs[:0]
+		queries := in.relayQueries
+		in.relayJobs, in.relayQueries = in.relayJobs[:0], nil
 		in.mutex.Unlock()
-		if len(batch) == 0 {
+		if len(jobs) == 0 {
 			continue
 		}
 		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.FillView(in.config.Seat, &view) })
-		if err := in.setProposals(ctx, &view, jobs, batch); err != nil {
+		proposals, err := in.callPolicy(ctx, &view, jobs)
+		if err != nil {
 			in.countPolicyError(err)
+			proposals = make([]placement.Proposal, len(jobs)) // The scheduler or the relay chooses.
 		}
-		in.config.Queue(batch)
+		for index := range batch {
+			batch[index].Proposal = placement.Proposal{RelayIndex: selectRelay(&jobs[index], &proposals[index]), Replicas: proposals[index].Replicas}
+		}
+		if proposals = proposals[len(batch):]; len(batch) > 0 {
+			in.config.Queue(batch)
+		}
+		for _, query := range queries {
+			query.answer(proposals[:query.jobCount])
+			proposals = proposals[query.jobCount:]
+		}
 	}
 }
 
-// setProposals sets the proposals of batch. A submission left without one is placed by the scheduler.
-func (in *Intake) setProposals(ctx context.Context, view *placement.View, jobs []placement.Job, batch []mempool.Submission) error {
+// callPolicy returns one valid proposal for each of jobs.
+func (in *Intake) callPolicy(ctx context.Context, view *placement.View, jobs []placement.Job) ([]placement.Proposal, error) {
 	proposals, err := in.config.Policy.Propose(ctx, view, jobs)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(proposals) != len(batch) {
-		return fmt.Errorf("policy returned %d proposals for %d jobs", len(proposals), len(batch))
+	if len(proposals) != len(jobs) {
+		return nil, fmt.Errorf("policy returned %d proposals for %d jobs", len(proposals), len(jobs))
 	}
 	for index := range proposals {
 		if err := codec.Validate(&proposals[index]); err != nil {
-			return fmt.Errorf("proposal %d: %w", index, err)
+			return nil, fmt.Errorf("proposal %d: %w", index, err)
 		}
-		batch[index].Proposal = placement.Proposal{RelayIndex: selectRelay(&jobs[index], &proposals[index]), Replicas: proposals[index].Replicas}
 	}
-	return nil
+	return proposals, nil
 }
 
 func (in *Intake) countPolicyError(err error) {
