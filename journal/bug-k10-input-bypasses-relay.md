@@ -6,7 +6,7 @@ Known from the manual of claims. A model that wrote none of the code noticed tha
 
 **Cause.** Only a worker of the device's owner keeps an input, and replicas serve only the workers in a task. They dropped the input with the job. A first fix let the relay pull for 20 s, but it asked another replica every 500 ms while the rate seemed low, so three copies shared a slow link.
 
-**Fix.** [The relay pulls after the job](../docs/workers.md#pulls-after-a-job), one transfer at a time. It must start within 30 s, and finish within 60 s. For a job without a running relay, each seat derives another from the log, and sends it with the task's end, in the existing messages. The owner's seat [keeps those ends until any of its workers takes them](bug-n27-1-pending-ends.md), also across its restart. It does the same once a relay loses its link before it has reported a streamed input's arrival, which a relay now also reports after the job, in the existing message. A worker remembers the last 4,096 to 8,192 requests whose inputs it kept, since without that one seat crash made its workers count 34 kept inputs as not received. Pulling during the job was rejected: it would load the slow link that the device has avoided.
+**Fix.** [The relay pulls after the job](../docs/input-transfers.md#pulls-after-a-job), one transfer at a time. It must start within 30 s, and finish within 60 s. For a job without a running relay, each seat derives another from the log, and sends it with the task's end, in the existing messages. The owner's seat [keeps those ends until any of its workers takes them](bug-n27-1-pending-ends.md), also across its restart. It does the same once a relay loses its link before it has reported a streamed input's arrival, which a relay now also reports after the job, in the existing message. A worker remembers the last 4,096 to 8,192 requests whose inputs it kept, since without that one seat crash made its workers count 34 kept inputs as not received. Pulling during the job was rejected: it would load the slow link that the device has avoided.
 
 Inputs kept, on real processes, in one run each. All rows but the last were measured while replicas waited 60 s:
 

@@ -7,7 +7,7 @@ Found by a model that wrote none of the code. An owner's workers were killed, 30
 **Cause.** The ends that waited for a worker were only in memory, and a seat publishes no commit of its ledger again. They were also in two queues, each for one pattern of
 outage, and all seats had to name the same new relay, since a replica served only that worker. [N27-2](bug-n27-2-relay-down-with-its-seat.md) and [N17-2](bug-n17-2-absent-relay.md) have that cause.
 
-**Fix.** [Only the owner's seat decides who pulls](../docs/workers.md#pulls-after-a-job), and a replica serves any enrolled worker of the device's owner. One queue replaces the two. An end in it goes to its relay, or to any worker
+**Fix.** [Only the owner's seat decides who pulls](../docs/input-transfers.md#pulls-after-a-job), and a replica serves any enrolled worker of the device's owner. One queue replaces the two. An end in it goes to its relay, or to any worker
 that is up if the log shows the relay as down, and goes out again if that worker's link is lost, [even after a drain](bug-n32-1-drain-drops-pending-ends.md). Ends without a worker are stored in a file. Seats hold nothing for rivals' jobs any more,
 and the scheduler no longer reports started workers. In the finder's script 30 of 30 inputs are kept, in one run.
 

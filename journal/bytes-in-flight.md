@@ -56,7 +56,7 @@ its 40%, but only if they carry no other owner's replica. `transfer` reaches 125
 | Uploads to a home that were canceled or expired, after a refusal or a move | 0.28 | 0.13 |
 
 The rule on the replicas' lags waited for about 20 late inputs at each of seven seats, and neither rule saw the whole path. A fixed window of 3 or 6 MiB for each
-owner, from admission to the last replica, gave 91 and 99 jobs/s at 3.15 transfers. The product [sizes it by delay](../docs/workers.md#overload), after FAST TCP.
+owner, from admission to the last replica, gave 91 and 99 jobs/s at 3.15 transfers. The product sized it by delay, after FAST TCP, until [relays replaced it](fallback.md).
 The lag is summed waiting time over deliveries, since a seat has few samples and a waiting input must count before it ends.
 
 Three alternating pairs of runs each. No job failed in any.

@@ -41,7 +41,7 @@ func TestOwnerRevokesAWorkerAndADeviceWhileItsSeatIsDown(t *testing.T) {
 		}
 		return nil
 	})
-	device = c.openRelayedDevice(identity)
+	// The revoked worker still runs, and is the device's relay.
 	for seed := range uint64(3) {
 		ack, result := device.runThroughRelay(newJob(seed))
 		require.NotEqual(t, stolen, ack.Record.Relay.Worker)

@@ -53,6 +53,6 @@ type Proposals []Proposal
 func (p *Proposals) Code(c *codec.Codec) {
 	codec.List(c, "proposals", (*[]Proposal)(p), MaxDeliveryItems, func(proposal *Proposal, c *codec.Codec) {
 		c.Uint32(&proposal.Tag)
-		proposal.Proposal.Code(c)
+		proposal.Code(c)
 	})
 }
