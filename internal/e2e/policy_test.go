@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,18 +126,33 @@ func TestLyingPolicyIsRepaired(t *testing.T) {
 	require.Len(t, owners, record.VoteQuorum)
 }
 
+// The policy proposes no worker of the device's owner, which load-aware prefers, and none that a busy machine has made the relay avoid.
 func TestSeatsPolicySteersItsRelaysUntilTheSeatStops(t *testing.T) {
+	var lastProposed atomic.Pointer[[]record.Owner]
+	lastProposed.Store(new([]record.Owner))
 	address := startPolicyServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		var call struct{ Jobs []placement.Job }
-		if json.NewDecoder(request.Body).Decode(&call) == nil && len(call.Jobs) == 1 && call.Jobs[0].Uplink.HasHome && call.Jobs[0].DeviceOwner == policyDeviceOwner {
-			_, _ = io.WriteString(writer, `{"proposals": [{"replicas": [{"owner": 5}, {"owner": 1}, {"owner": 3}]}]}`)
+		var call struct {
+			placement.View
+			Jobs []placement.Job
 		}
+		if json.NewDecoder(request.Body).Decode(&call) != nil || len(call.Jobs) != 1 || !call.Jobs[0].Uplink.HasHome {
+			return
+		}
+		var proposal placement.Proposal
+		var owners []record.Owner
+		for _, owner := range rand.Perm(int(policyDeviceOwner)) {
+			isAvoided := call.Owners[policyDeviceOwner].Suspects[owner] || call.Owners[owner].Workers[0].AvoidedBy[policyDeviceOwner]
+			if !isAvoided && len(owners) < record.VoteQuorum {
+				owners, proposal.Replicas = append(owners, record.Owner(owner)), append(proposal.Replicas, record.WorkerID{Owner: record.Owner(owner)})
+			}
+		}
+		lastProposed.Store(&owners)
+		_ = json.NewEncoder(writer).Encode(map[string]any{"proposals": []placement.Proposal{proposal}})
 	})
 	c := startPolicyCluster(t, address, 100*time.Millisecond)
 	device := c.openRelayedDevice(c.identity)
-	// A busy machine can delay a proposal, or an answer to an offer.
 	for matchCount := 0; matchCount < 3; {
-		if ack, _ := device.runThroughRelay(newJob(1)); slices.Equal(listReplicaOwners(ack.Record), []record.Owner{5, 1, 3}) {
+		if ack, _ := device.runThroughRelay(newJob(1)); slices.Equal(listReplicaOwners(ack.Record), *lastProposed.Load()) {
 			matchCount++
 		}
 	}
