@@ -6,13 +6,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// The frame kinds of PlacementSettings and Proposals, which a seat sends only to its own workers.
-const (
-	KindPlacementSettings uint8 = iota + 22
-	KindProposals
-)
-
-// PlacementSettings passes a seat's settings on to its relays.
+// PlacementSettings passes a seat's settings on to its own relays.
 type PlacementSettings struct {
 	ExtraReplicas uint8
 	// TimeBudgetUs limits one call of the seat's policy. It is 0 if that is the relays' own policy, so that they need not ask.

@@ -7,9 +7,6 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// KindRevokedWorkers is the frame kind of RevokedWorkers.
-const KindRevokedWorkers uint8 = 20
-
 // RevokedWorkers lists, in ascending order, the indexes of the revoked workers of the receiver's owner. It replaces an earlier list.
 type RevokedWorkers []uint16
 

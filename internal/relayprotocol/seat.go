@@ -53,6 +53,9 @@ const (
 	// KindEcho has no body.
 	KindEcho
 	KindEarlyProofs
+	KindRevokedWorkers
+	KindPlacementSettings
+	KindProposals
 )
 
 // Delivery is what a relay gives a seat.
