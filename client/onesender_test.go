@@ -51,7 +51,8 @@ func TestOtherProcessGetsAllEventsWithoutANetwork(t *testing.T) {
 		require.EqualError(t, err, expected.Error())
 
 		f.setAllDown(false)
-		f.requireSequences(4, first, tracked)
+		f.requireSequences(5, tracked)
+		f.requireSequences(4, first)
 		for _, kind := range []client.EventKind{client.EventRefusal, client.EventRenumbered, client.EventUpload, client.EventAck, client.EventOutcome} {
 			events, _ := tracked.listEvents(kind)
 			require.NotEmpty(t, events, "kind %d", kind)

@@ -37,6 +37,8 @@ type sharedJobs struct {
 	// syncError keeps new entries of the state from being sent.
 	syncError error
 	isPolling bool
+	// isDraining is true once Collect has returned the last job of this process, which may then exit at any time.
+	isDraining bool
 }
 
 func (d *Device) newProxy(entry outboxEntry) *Handle {
@@ -93,14 +95,25 @@ func (d *Device) followEntry(entry outboxEntry) *Handle {
 	return d.proxies[entry.localID]
 }
 
-// hasOpenJobs is called with the shard's mutex held.
-func (d *Device) hasOpenJobs() bool {
-	for _, h := range d.transmissions {
-		if !h.ended {
-			return true
+// trimTransmissions reports whether this process needs the sender role. While isDraining it only completes the inputs
+// whose deadlines it has started, and drops the later transmissions. The caller holds the shard's mutex.
+func (d *Device) trimTransmissions() bool {
+	if len(d.proxies) > 0 {
+		d.isDraining = false
+		return true
+	} else if !d.isDraining {
+		return slices.ContainsFunc(slices.Collect(maps.Values(d.transmissions)), func(h *Handle) bool { return !h.ended })
+	}
+	entries := d.lastStored.entries
+	for ; len(entries) > 0; entries = entries[:len(entries)-1] {
+		if h := d.transmissions[entries[len(entries)-1].localID]; h != nil && !h.ended && h.isInputPending() {
+			break
 		}
 	}
-	return len(d.proxies) > 0
+	if len(d.transmissions) > 0 {
+		d.adoptTransmissions(&outbox{head: d.head, entries: entries}, nil)
+	}
+	return len(entries) > 0
 }
 
 // startPolling is called with the shard's mutex held.
@@ -162,7 +175,7 @@ func (d *Device) isBehind(stored *outbox, isSender bool) bool {
 				return true
 			}
 		}
-		if isSender && d.needsTransmission(entry) {
+		if isSender && !d.isDraining && d.needsTransmission(entry) {
 			return true
 		}
 	}
@@ -193,7 +206,7 @@ func (d *Device) updateSender(endsPolling bool) (isSender, hasOpenJobs bool) {
 	s, o := d.shard, d.directory
 	isOffline := s.client.isOffline()
 	s.lock()
-	if hasOpenJobs = d.hasOpenJobs() && !s.closed; endsPolling {
+	if hasOpenJobs = d.trimTransmissions() && !s.closed; endsPolling {
 		d.isPolling = hasOpenJobs
 	}
 	if !o.role.isHeld {
@@ -217,15 +230,20 @@ func (d *Device) updateSender(endsPolling bool) (isSender, hasOpenJobs bool) {
 }
 
 // waitForOtherInputs keeps the sender from exiting before the workers have the inputs of the requests that it has sent for
-// stopped or dead processes, since their deadlines run. It needs no lock.
+// other processes, since those may be stopped. It needs no lock.
 func (d *Device) waitForOtherInputs(ctx context.Context) {
 	isComplete := func(h *Handle) bool {
 		proxy := d.proxies[h.localID]
 		return h.ended || !h.isInputPending() || proxy != nil && proxy.isAwaited
 	}
-	d.shard.mutex.Lock()
+	if d.directory == nil {
+		return
+	}
+	d.shard.lock()
+	d.isDraining = true
+	d.trimTransmissions()
 	pending := slices.DeleteFunc(slices.Collect(maps.Values(d.transmissions)), isComplete)
-	d.shard.mutex.Unlock()
+	d.shard.unlock()
 	for throttle := new(pollThrottle); len(pending) > 0 && throttle.sleep(ctx, maxSenderPollInterval/2); {
 		d.shard.mutex.Lock()
 		pending = slices.DeleteFunc(pending, isComplete)

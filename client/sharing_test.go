@@ -147,6 +147,23 @@ func TestExitAfterCollectFailsNoLaterRequest(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.exitBeforeStoppedJob(false)) })
 }
 
+func TestExitInTheBacklogOfAStoppedProcessFailsNoJob(t *testing.T) {
+	runWithDeadline(t, func(t *testing.T, f *fixture) {
+		directory, link := f.createDirectory(), f.newLink(2, 30*time.Millisecond)
+		process, sender := link.openProcess(directory)
+		own := f.startJob(sender, f.newJobOfSize(500_000))
+		_, stopped := link.openProcess(directory)
+		backlog := f.startSizedLoad(repeatSizes(30, 200_000), 0, stopped)
+		continueProcess := stopProcess(t, stopped)
+		f.collectJob(own.handle, own.job)
+		process.Close()
+		require.Less(t, time.Since(own.startedAt), 10*time.Second, "the backlog needs 24 s")
+		time.Sleep(time.Minute)
+		continueProcess()
+		f.finishLoad(backlog)
+	})
+}
+
 func TestProcessThatCollectsNoJobFailsNoLaterRequest(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resubmitBeforeStoppedJob(true)) })
 }

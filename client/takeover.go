@@ -72,7 +72,9 @@ func (d *Device) needsTransmission(entry outboxEntry) bool {
 func (d *Device) sendEntries(stored *outbox, added *Handle) {
 	s := d.shard
 	s.mutex.Lock()
-	changed := slices.DeleteFunc(slices.Clone(stored.entries), func(entry outboxEntry) bool { return !d.needsTransmission(entry) || entry.uncertainty != nil })
+	changed := slices.DeleteFunc(slices.Clone(stored.entries), func(entry outboxEntry) bool {
+		return !d.needsTransmission(entry) || entry.uncertainty != nil || d.isDraining && d.transmissions[entry.localID] == nil
+	})
 	s.mutex.Unlock()
 	var err error
 	if len(changed) > 0 && !stored.isSynced {

@@ -168,6 +168,11 @@ func requireFilesOpen(t *testing.T, release released.Release) {
 		u.requireSuccess("verify", "--input", fmt.Sprint("inputs/", sequence), fmt.Sprintf("certificates/%d.json", sequence))
 	}
 	require.Contains(t, u.requireSuccess("audit", "verify", u.GetDataDirectory(0)).stdout, "5 (4 certified, 1 failed, 0 open)")
+	var stored []map[string]string
+	require.NoError(t, json.Unmarshal([]byte(u.requireSuccess("outbox", "list", "--device", "device", "--json").stdout), &stored))
+	require.Len(t, stored, 2)
+	require.Subset(t, stored[0], map[string]string{"job_id": "owner0/device/6", "state": "open"})
+	require.Subset(t, stored[1], map[string]string{"job_id": "owner0/device/5", "state": "failed"})
 	require.Contains(t, u.requireSuccess("audit", "verify", "archive").stdout, "4 (4 certified, 0 failed, 0 open)")
 	for _, node := range u.Nodes[:record.OwnerCount] {
 		runCommand(u.ctx, u.Directory, "seat", "stage", "--config", u.GetConfigPath(node)).requireExitCode(t, 0)
@@ -179,7 +184,7 @@ func TestDevUpgradesTheAmendedReleases(t *testing.T) { runForEachAmendedRelease(
 func requireDevUpgrades(t *testing.T, release released.Release) {
 	for variant, expectedJobs := range map[released.Variant]string{
 		released.IdleInEpoch0: "4 (4 certified, 0 failed, 0 open)",
-		released.IdleInEpoch1: "7 (6 certified, 1 failed, 0 open)",
+		released.IdleInEpoch1: "8 (7 certified, 1 failed, 0 open)",
 		released.BusyInEpoch1: "9 (8 certified, 1 failed, 0 open)",
 	} {
 		t.Run(string(variant), func(t *testing.T) {
@@ -191,6 +196,10 @@ func requireDevUpgrades(t *testing.T, release released.Release) {
 				runCommand(u.ctx, u.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "reader", "owner0/device/1").requireExitCode(t, 1)
 			}
 			u.requireSuccess("submit", "--device", "device", "--resume")
+			if variant == released.IdleInEpoch1 {
+				u.requireSuccess("outbox", "retry", "--device", "device", "owner0/device/5")
+				require.JSONEq(t, "[]", u.requireSuccess("outbox", "list", "--device", "device", "--json").stdout)
+			}
 			u.requireSuccess("submit", "--device", "device", "--kernel", "plate-read", "--output", "new.json", "inputs/2")
 			u.requireSuccess("verify", "--input", "inputs/2", "new.json")
 			u.requireSuccess("job", "get", "--device", "device", "--output", "old.json", "owner0/device/3")

@@ -46,8 +46,8 @@ type Consortium struct {
 }
 
 // Start runs a consortium until the test ends.
-func Start(t testing.TB) *Consortium {
-	c := &Consortium{Consortium: testconsortium.New(), Network: testnetwork.New(), t: t}
+func Start(t testing.TB, edits ...func(*manifest.Definition)) *Consortium {
+	c := &Consortium{Consortium: testconsortium.New(edits...), Network: testnetwork.New(), t: t}
 	c.Log = newLog(c)
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
