@@ -128,7 +128,7 @@ func (d *Device) copyLocalState() *localState {
 	local := &localState{outbox: outbox{head: d.head}, ackedDigests: slices.Clone(d.ackedDigests), ownIDs: map[uint64]bool{}}
 	if d.directory == nil {
 		for _, h := range d.unacked {
-			local.entries = append(local.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil, lostPrevious: h.lostPrevious})
+			local.entries = append(local.entries, outboxEntry{localID: h.localID, pinned: h.pinned, request: h.request, isLogged: h.ack != nil})
 			local.ownIDs[h.localID] = h.ack == nil && !h.ended
 		}
 		return local
@@ -261,7 +261,7 @@ func (d *Device) adoptOutbox(stored *outbox, added ...*Handle) {
 		if h == nil || h.ack != nil || h.ended {
 			continue
 		}
-		if h.lostPrevious = entry.lostPrevious; h.digest == (record.Digest{}) {
+		if h.digest == (record.Digest{}) {
 			h.request, h.digest = entry.request, id.Hash(entry.request)
 		} else if *h.request != *entry.request {
 			h.replaceRequest(entry.request)

@@ -23,7 +23,7 @@ func TestFetchKernelHasItsReleasedSignature(t *testing.T) {
 
 func TestLogStateOfAnEntryIsOneByte(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const laterFieldBytes = (8 + 32) + 8 + (32 + 8 + 8)
+		const laterFieldBytes = 8 + (32 + 8 + 8)
 		directory := f.createDirectory()
 		f.queueOffline(directory, 1, 1000)
 		_, device := f.openProcess(directory)

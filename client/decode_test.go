@@ -16,7 +16,7 @@ var sampleRequest = record.Request{JobID: record.JobID{Device: record.DeviceID{N
 // The checksum is added here, or the fuzzer would never reach the decoder.
 func FuzzOutboxState(f *testing.F) {
 	directory := newOutboxDirectory("", record.ConsortiumID{}, sampleRequest.JobID.Device)
-	state := &outbox{head: head{3, record.Digest{1}}, entries: []outboxEntry{{7, true, &sampleRequest, true, errMayHaveRun, head{2, record.Digest{2}}, 1, queueTime{uptimeMs: 1}}}}
+	state := &outbox{head: head{3, record.Digest{1}}, entries: []outboxEntry{{7, true, &sampleRequest, true, errMayHaveRun, 1, queueTime{uptimeMs: 1}}}}
 	f.Add(codec.Append([]byte{stateVersion}, state))
 	for _, state.earlierVersion = range []byte{1, 2} {
 		f.Add(codec.Append([]byte{state.earlierVersion}, (*earlierOutbox)(state)))

@@ -24,9 +24,9 @@ const (
 	// maxLogClockLead is how far the log clock can advance beyond the time that has passed.
 	maxLogClockLead = 6 * time.Second
 	// A job is new for newJobTime, plus the round trips of asking each seat. Since its own process has queued it, a copy
-	// can hardly have run it: only the newest maxSearchedJobsIfNew requests are read, and archived ones do not count.
-	newJobTime           = 2 * time.Second
-	maxSearchedJobsIfNew = 16
+	// can hardly have run it: the search reads one request for each open job and maxOtherJobsIfNew more, and ignores archived ones.
+	newJobTime        = 2 * time.Second
+	maxOtherJobsIfNew = 16
 	// prefetchHedgeDelay keeps concurrent reads that fill a slow link from asking every seat.
 	prefetchHedgeDelay = readTimeout / 2
 )
@@ -80,7 +80,11 @@ func (d *Device) findEarlierRuns(stored *outbox, request *record.Request, lastSe
 		age := entry.queuedAt.getAge(now)
 		hasOwnJob = hasOwnJob || d.hasQueued(entry.localID) // The jobs after it are newer still.
 		isNew := hasOwnJob && age < newJobTime+record.OwnerCount*(coldRoundTrips+1)*d.shard.client.roundTrip.get()
-		runs[entry.localID] = search.boundSearch(max(first, entry.firstSequence), age, isNew, isOnlyOwnID)
+		start := max(first, entry.firstSequence)
+		if count := uint64(len(chain) + maxOtherJobsIfNew); isNew && lastSequence > count {
+			start = max(start, lastSequence-count+1)
+		}
+		runs[entry.localID] = search.boundSearch(start, age, isNew || isOnlyOwnID)
 	}
 	err := search.readRuns(chain, others, runs)
 	return runs, err
@@ -94,11 +98,8 @@ func (d *Device) hasQueued(localID uint64) bool {
 }
 
 // boundSearch skips the sequences from first on that are archived, or older than a job of age.
-func (s *runSearch) boundSearch(first uint64, age time.Duration, isNew, ignoresArchive bool) *earlierRun {
+func (s *runSearch) boundSearch(first uint64, age time.Duration, ignoresArchive bool) *earlierRun {
 	isSkipped := func(sequence uint64) bool { return s.isOlder(sequence, age+maxLogClockLead) }
-	if isNew && s.last > maxSearchedJobsIfNew {
-		first = max(first, s.last-maxSearchedJobsIfNew+1)
-	}
 	run := &earlierRun{firstSequence: first}
 	switch {
 	case first > s.last:
@@ -107,7 +108,7 @@ func (s *runSearch) boundSearch(first uint64, age time.Duration, isNew, ignoresA
 	case isSkipped(first):
 		run.firstSequence += uint64(sort.Search(int(s.last-first), func(index int) bool { return !isSkipped(first + uint64(index)) }))
 	}
-	if run.firstSequence > first && s.getAck(run.firstSequence-1, silenceTimeout) == nil && !isNew && !ignoresArchive &&
+	if run.firstSequence > first && s.getAck(run.firstSequence-1, silenceTimeout) == nil && !ignoresArchive &&
 		(age == unknownAge || mayHavePrunedSince(s.heads, s.startedAt.Add(-age))) {
 		run.uncertainty = errMayHaveRun
 	}

@@ -24,7 +24,10 @@ func (o *earlierOutbox) Code(c *codec.Codec) {
 		codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, (*outboxEntry).codeVersion1)
 		return
 	}
-	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, (*outboxEntry).codeVersion2)
+	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
+		entry.codeWithLogState(c)
+		new(head).code(c) // The lost predecessor, which the search for an earlier run makes needless.
+	})
 	if c.Decoding() && c.HasInput() {
 		for range o.entries {
 			c.Uint64(new(uint64)) // A queue time by the wall clock, which may have stepped since.

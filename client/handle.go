@@ -62,8 +62,6 @@ type Handle struct {
 	isInWindow bool
 	// isAwaited is true once a caller has the handle.
 	isAwaited bool
-	// lostPrevious is that of the job's outboxEntry.
-	lostPrevious head
 	// report is nil unless the handle is a transmission. applied has the notice and the progress of a proxy's last report.
 	report  *jobReport
 	applied jobReport

@@ -98,6 +98,7 @@ func TestOneOtherProcessTakesOverInBoundedTime(t *testing.T) {
 					device, dialCount := f.openCountingProcess(directory)
 					jobs, dialCounts = append(jobs, f.startJob(device, f.newJob())), append(dialCounts, dialCount)
 				}
+				time.Sleep(maxDelay + testCost) // After its own Collect, the sender would pass its role on.
 				require.Less(t, slices.Max(f.finishLoad(jobs)), maxDelay)
 				require.Len(t, slices.DeleteFunc(dialCounts, func(count *atomic.Int32) bool { return count.Load() == 0 }), 1)
 				if continueProcess(); name == "stop" {

@@ -45,9 +45,6 @@ type outboxEntry struct {
 	isLogged bool
 	// uncertainty, unless it is nil, qualifies isLogged: the job may or may not have run, and ends with this error.
 	uncertainty error
-	// lostPrevious, unless it is zero, is the lost request that this one continued until a gap renumbered it. A
-	// seat may still log both.
-	lostPrevious head
 	// firstSequence is the lowest sequence that may hold an earlier run of the job, or 0.
 	firstSequence uint64
 	queuedAt      queueTime
@@ -67,7 +64,7 @@ func (e *outboxEntry) codeVersion1(c *codec.Codec) {
 // uncertainties holds the values of outboxEntry.uncertainty. The stored log state is the index plus 1, or 0 unless isLogged.
 var uncertainties = []error{nil, errMayHaveRun, errSearchLimit}
 
-func (e *outboxEntry) codeVersion2(c *codec.Codec) {
+func (e *outboxEntry) codeWithLogState(c *codec.Codec) {
 	e.codeVersion1(c)
 	var state uint8
 	if e.isLogged {
@@ -76,7 +73,6 @@ func (e *outboxEntry) codeVersion2(c *codec.Codec) {
 	if codec.Enum(c, "log state", &state, 0, uint8(len(uncertainties))); c.Decoding() && c.Err() == nil && state > 0 {
 		e.isLogged, e.uncertainty = true, uncertainties[state-1]
 	}
-	e.lostPrevious.code(c)
 }
 
 func (e *outboxEntry) getPrevious() head {
@@ -100,7 +96,7 @@ type outbox struct {
 func (o *outbox) Code(c *codec.Codec) {
 	o.head.code(c)
 	codec.List(c, "outbox entries", &o.entries, maxMemoryJobs, func(entry *outboxEntry, c *codec.Codec) {
-		entry.codeVersion2(c)
+		entry.codeWithLogState(c)
 		c.SafeInteger("first sequence", &entry.firstSequence)
 		entry.queuedAt.Code(c)
 	})
@@ -175,7 +171,7 @@ func (o *outbox) removeChain(id record.ConsortiumID, index int) []outboxEntry {
 // those for which isDropped is true.
 func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, runs map[uint64]*earlierRun, isDropped func(outboxEntry) bool) {
 	moved := o.removeChain(id, index)
-	tip, hasGap := o.head, moved[0].getPrevious().sequence > o.head.sequence
+	tip := o.head
 	for otherIndex, entry := range o.entries {
 		if entry.getPrevious() == tip {
 			tip, index = entry.computeHead(id), max(index, otherIndex+1)
@@ -192,13 +188,6 @@ func (o *outbox) rebaseRequests(id record.ConsortiumID, index int, runs map[uint
 		return true
 	})
 	for movedIndex := range moved {
-		switch entry := &moved[movedIndex]; {
-		case hasGap && entry.lostPrevious.sequence == 0:
-			entry.lostPrevious = entry.getPrevious()
-		case !hasGap && entry.lostPrevious.sequence != 0 && entry.lostPrevious.sequence <= tip.sequence:
-			// The former request may be in the log by now, so only a proof against it permits another ID.
-			tip, entry.lostPrevious = entry.lostPrevious, head{}
-		}
 		moved[movedIndex].request, moved[movedIndex].isLogged = tip.continueChain(id, *moved[movedIndex].request), false
 	}
 	o.entries = slices.Insert(o.entries, min(index, len(o.entries)), append(logged, moved...)...)

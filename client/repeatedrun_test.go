@@ -17,6 +17,11 @@ import (
 
 // startBeforeConnection starts a job in a process whose connections wait for the call of connect.
 func (f *fixture) startBeforeConnection(directory string) (_ *trackedJob, connect func()) {
+	device, connect := f.openBeforeConnection(directory)
+	return f.startJob(device, f.newJob()), connect
+}
+
+func (f *fixture) openBeforeConnection(directory string) (_ *client.Device, connect func()) {
 	gate := make(chan struct{})
 	device, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
 		select {
@@ -27,7 +32,7 @@ func (f *fixture) startBeforeConnection(directory string) (_ *trackedJob, connec
 		}
 	})).OpenDevice(f.t.Context(), directory)
 	require.NoError(f.t, err)
-	return f.startJob(device, f.newJob()), func() { close(gate) }
+	return device, func() { close(gate) }
 }
 
 func TestNewJobAdoptsTheRunOfACopy(t *testing.T) {
@@ -205,5 +210,19 @@ func TestNewJobRunsJustAfterAPruneAtALongRoundTrip(t *testing.T) {
 		_, device := f.newLink(20, 400*time.Millisecond).openProcess(directory)
 		f.Log.Prune()
 		require.EqualValues(t, 5, f.runJob(device, f.newJob()).JobID.Sequence)
+	})
+}
+
+func TestNewBacklogAdoptsTheRunsOfACopy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		directory := f.createOldDirectory(3)
+		device, connect := f.openBeforeConnection(directory)
+		jobs := f.startLoad([]*client.Device{device}, 40, 0)
+		process, copied := f.openProcess(f.copyDirectory(directory))
+		f.collectJob(f.resumeJobs(copied, len(jobs))[len(jobs)-1], jobs[len(jobs)-1].job)
+		process.Close()
+		connect()
+		f.requireSequences(4, jobs...)
+		require.Less(t, time.Since(jobs[0].startedAt), 2*time.Second, "the jobs are no longer new")
 	})
 }

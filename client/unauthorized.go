@@ -34,7 +34,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next := d.newHandle(h.request, h.input, nil)
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
 	next.pinned, next.resumed, next.isProxy, next.isStored, next.hasKernelVersion = h.pinned, true, h.isProxy, h.isStored, h.hasKernelVersion
-	next.lostPrevious, next.applied, next.needsSeat, next.refusalReported = h.lostPrevious, h.applied, h.needsSeat, true
+	next.applied, next.needsSeat, next.refusalReported = h.applied, h.needsSeat, true
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

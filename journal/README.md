@@ -74,6 +74,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |
 | [connection-limits](connection-limits.md) | One bound on what anonymous clients hold, and which connection to evict. |
 | [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
+| [one-sender](one-sender.md) | One process sends a directory's jobs, and a nonce finds a job that a copy has run. |
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes, and the inputs of failed jobs. |
 | [pacing](pacing.md) | Starting a deadline only when the input can meet it, timeouts at a long round trip, and uploads on a congested link. |
 | [monitoring](monitoring.md) | Metrics without a cost on the hot path. |

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Since [one sender](one-sender.md), nonces and the uptime replaced the markers and wall clocks below. That fixed two of the three open cases. `TestNewJobDoesNotRepeatTheArchivedJobOfACopy` is still expected to fail. The rest describes the earlier design.
+
 Known from [the design](sdk-outbox.md). A resumed request below an archived head was renumbered unless its progress file showed that a seat had
 answered it. A model that wrote none of the code showed the same causes without a lost write (N2-1, N2-4), and a failed job of `Resubmit` (N2-8).
 

@@ -1,6 +1,8 @@
 # N13-4: processes of one directory all uploaded the same small inputs
 
-State: partly fixed
+State: fixed
+
+Since [one sender](one-sender.md), only the sender connects and uploads. The test passes. The rest describes the earlier design.
 
 Found by a model that wrote none of the code. Eight commands at 128 kbit/s failed 9 of 48 jobs, and sent 4.4 to 7 times their inputs.
 

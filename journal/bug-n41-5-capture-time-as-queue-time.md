@@ -1,6 +1,8 @@
 # N41-5: a release's queued job with an old capture time ends as inconclusive
 
-State: open
+State: by design
+
+Since [one sender](one-sender.md), capture times no longer count. A job of an earlier release has no known age, so the limit of 1,024 requests is documented for it, for the reason in the last paragraph but one. `TestJobRunsAlthoughItsCaptureTimePrecedesManyJobs` covers new jobs. The rest describes the earlier design.
 
 Found by a model that wrote none of the code. Release 06d8b20 queued a job with a capture time of an hour ago, on a lost state. The device had logged 1,100 jobs in that hour.
 After the upgrade the job ended with `ErrInconclusive`. Its input is kept, and `outbox retry` runs it. K14's fix caused it.

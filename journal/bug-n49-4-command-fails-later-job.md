@@ -1,6 +1,8 @@
 # N49-4: `submit --resume` or `--job-id` failed a stopped process's later job
 
-State: partly fixed
+State: fixed
+
+Since [one sender](one-sender.md), a process without a job of its own sends nothing. The test passes. The rest describes the earlier design.
 
 Found by a model that wrote none of the code.
 

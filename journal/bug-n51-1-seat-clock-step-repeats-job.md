@@ -1,6 +1,8 @@
 # N51-1: a job ran twice after the seats' slow clocks were corrected
 
-State: partly fixed
+State: fixed
+
+Since [one sender](one-sender.md), the search uses no wall clock of a seat. `TestJobIsAdoptedAmongManyWhateverTheClocksDo` passes. The rest describes the earlier design.
 
 Found by a model that wrote none of the code.
 

@@ -1,6 +1,8 @@
 # N56-1: beside another process's upload, `submit --job-id` can fail a stopped process's job
 
-State: open
+State: fixed
+
+Since [one sender](one-sender.md), the third process does not send. The test passes. The rest describes the earlier design.
 
 Found by a model that wrote none of the code. One process uploaded a photo, and a second was stopped with a later job in the outbox. A third fetched a finished job, logged that request and exited. The job failed on 12 of 16 devices, against 14 of 16 before [N49-4](bug-n49-4-command-fails-later-job.md)'s fix.
 

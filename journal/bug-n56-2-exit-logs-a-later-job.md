@@ -1,6 +1,8 @@
 # N56-2: a plain `submit` can log a stopped process's later job as it exits
 
-State: open
+State: fixed
+
+Since [one sender](one-sender.md), a sender completes the inputs that it has begun, and begins no other after its last job. The test passes. The rest describes the earlier design.
 
 Found by a model that wrote none of the code. While one command uploaded, a second process queued a photo offline, and was stopped for 35 s. That job failed on 3 of 16 devices. Its input is kept.
 

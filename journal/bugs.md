@@ -33,7 +33,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N10-10 | [A wall with narrow grooves got no verdict](bug-n10-10-narrow-grooves.md) | partly fixed |
 | N12-2 | [An altered archive replaced a seat's valid entries](bug-n12-2-altered-archive.md) | partly fixed |
 | N13-3 | [A poll downloads all epoch proofs from each seat](bug-n13-3-poll-downloads-history-from-each-seat.md) | partly fixed |
-| N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](bug-n13-12-raised-minimum-cost.md) | partly fixed |
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](bug-n15-2-hard-link-fails-jobs.md) | partly fixed |
 | N15-4 | [Bursts of long jobs were accepted and failed](bug-n15-4-bursts-of-long-jobs.md) | partly fixed |
@@ -50,19 +49,14 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](bug-n40-1-restarts-beside-dropping-seats.md) | partly fixed |
 | N40-3 | [A poll stopped redialing before a quorum had answered](bug-n40-3-redials-end-before-a-quorum.md) | partly fixed |
 | N41-4 | [A directory's backlog is slow while acks take over 0.5 s](bug-n41-4-backlog-beside-a-slow-log.md) | partly fixed |
-| N41-5 | [A release's queued job with an old capture time ends as inconclusive](bug-n41-5-capture-time-as-queue-time.md) | open |
 | N42-1 | [Beside a flood, a quiet owner's long jobs were refused](bug-n42-1-quiet-owner-refused.md) | partly fixed |
 | N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](bug-n48-1-slow-uploads-overfill-kernel.md) | partly fixed |
 | N48-4 | [Without a relay, a second copy made an upload of 10 to 17 s late](bug-n48-4-second-copy-on-a-full-uplink.md) | partly fixed |
 | N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](bug-n48-6-crashing-kernels-count-as-capacity.md) | open |
-| N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | partly fixed |
 | N49-7 | [A browser cannot connect to a seat](bug-n49-7-browsers-reject-ed25519.md) | open |
-| N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | partly fixed |
 | N54-5 | [A copy of an ended job used the uplink during the next job](bug-n54-5-copy-of-an-ended-job-uses-the-uplink.md) | partly fixed |
 | N54-6 | [An upload of 13 s on a steady slow link gets a second copy](bug-n54-6-second-copy-on-a-steady-slow-uplink.md) | open |
 | N55-3 | [A download that is read steadily below 3 KiB/s can be cut off](bug-n55-3-steady-slow-reader.md) | open |
-| N56-1 | [Beside another process's upload, `submit --job-id` can fail a stopped process's job](bug-n56-1-reader-beside-an-upload.md) | open |
-| N56-2 | [A plain `submit` can log a stopped process's later job as it exits](bug-n56-2-exit-logs-a-later-job.md) | open |
 | N56-3 | [On a small fleet that others flood, one long job gets its owner's other devices refused](bug-n56-3-long-job-on-a-flooded-small-fleet.md) | open |
 | O0 | [One lost disk just after the upgrade from f4794be ended the log](bug-o0-disk-loss-after-upgrade.md) | partly fixed |
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
@@ -217,6 +211,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N12-8 | [One failed connection made an honest seat's proof invalid](bug-n12-8-honest-proof-called-invalid.md) | fixed |
 | N13-1 | [After a second interruption, an upload restarted at a replica and its job failed](bug-n13-1-second-interruption.md) | fixed |
 | N13-2 | [One reset failed an upload at 128 kbit/s](bug-n13-2-one-reset-on-a-slow-link.md) | fixed |
+| N13-4 | [Processes of one directory all uploaded the same small inputs](bug-n13-4-inline-inputs-of-a-shared-directory.md) | fixed |
 | N13-5 | [Resume's observer got no event for a job that had ended](bug-n13-5-resume-without-an-event.md) | fixed |
 | N13-6 | [A seat reset a steady download](bug-n13-6-steady-download-is-reset.md) | fixed |
 | N13-7 | [--timeout did not limit --create-in, or a write to a pipe](bug-n13-7-timeout-of-local-steps.md) | fixed |
@@ -330,6 +325,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N34-7 | [Calibration dates with a month's name and probe locations reject a log](bug-n34-7-calibration-dates-and-probe-locations.md) | fixed |
 | N34-8 | [A certificate number in a `Calibration` column counts as an adjustment](bug-n34-8-certificate-column-as-adjustment.md) | fixed |
 | N34-9 | [Unused channels and padded start times reject a log](bug-n34-9-unused-channel-layouts.md) | by design |
+| N41-5 | [A release's queued job with an old capture time ends as inconclusive](bug-n41-5-capture-time-as-queue-time.md) | by design |
 | N35-1 | [A seat adopted a forged epoch proof while the honest seats were paused](bug-n35-1-forged-proof-during-a-pause.md) | fixed |
 | N36-1 | [An audit's period omitted jobs after a step of the seats' clocks](bug-n36-1-period-after-clock-step.md) | fixed |
 | N36-2 | [Altered times shortened an audit's period](bug-n36-2-altered-times-bound-period.md) | fixed |
@@ -370,6 +366,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N49-1 | [A batch `submit` gave up while its output was read slowly](bug-n49-1-slow-output-reader.md) | fixed |
 | N49-2 | [An interrupted search made a retry adopt its failed run](bug-n49-2-search-overwrites-excluded-range.md) | fixed |
 | N49-3 | [A program that ran one job and exited failed the job of an earlier process](bug-n49-3-run-abandons-resumed-upload.md) | fixed |
+| N49-4 | [`submit --resume` or `--job-id` failed a stopped process's later job](bug-n49-4-command-fails-later-job.md) | fixed |
 | N49-5 | [An outcome never arrived if the client's streams to all seats had died silently](bug-n49-5-dead-streams-hide-outcome.md) | fixed |
 | N49-6 | [A seat reset a steady HTTP/2 download](bug-n49-6-ping-behind-a-download.md) | fixed |
 | N50-1 | [A newcomer's worker pulled the replaced owner's inputs](bug-n50-1-successor-pulls-inputs.md) | fixed |
@@ -379,6 +376,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N50-5 | [A malformed entry hid a forgery from the chain check](bug-n50-5-malformed-entry-hides-forgery.md) | fixed |
 | N50-6 | [A restored file's footer set a false last height](bug-n50-6-footer-sets-false-height.md) | fixed |
 | N50-7 | [A FIFO in a shared archive blocked every later `archive` and `prune`](bug-n50-7-fifo-blocks-archiving.md) | fixed |
+| N51-1 | [A job ran twice after the seats' slow clocks were corrected](bug-n51-1-seat-clock-step-repeats-job.md) | fixed |
 | N51-2 | [Jobs with slow uploads lost every tie on an overloaded worker, and failed](bug-n51-2-slow-uploads-lose-ties.md) | fixed |
 | N52-1 | [Fetching a finished job waited for a live process's whole backlog](bug-n52-1-collect-waits-for-backlog.md) | fixed |
 | N52-2 | [Commands that waited for a backlog failed its jobs on a slow link](bug-n52-2-waiting-commands-fail-a-backlog.md) | fixed |
@@ -392,6 +390,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N54-4 | [Beside a flood, one stalled job locked out its owner's other devices](bug-n54-4-stalled-job-locks-out-devices.md) | fixed |
 | N55-1 | [A seat that started with an empty ledger let no worker pull the inputs that it replayed](bug-n55-1-empty-ledger-keeps-no-inputs.md) | fixed |
 | N55-2 | [`job input` said "not kept" while the first replica of an ended job still ran](bug-n55-2-straggler-delays-the-pull.md) | fixed |
+| N56-1 | [Beside another process's upload, `submit --job-id` can fail a stopped process's job](bug-n56-1-reader-beside-an-upload.md) | fixed |
+| N56-2 | [A plain `submit` can log a stopped process's later job as it exits](bug-n56-2-exit-logs-a-later-job.md) | fixed |
 | N57-1 | [An input was lost if its relay crashed while its own run outlived the job](bug-n57-1-relay-crashes-after-the-outcome.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](bug-o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](bug-o3-moved-seat-binds-old-address.md) | fixed |
