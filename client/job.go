@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/inputdigest"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -38,6 +38,8 @@ type Job struct {
 	// Observer, if set, receives the job's events in order. It runs on a goroutine that many jobs
 	// share, so it must not block.
 	Observer func(Event)
+	// KnownDigest is for the gateway of this module. Other programs cannot set it.
+	KnownDigest inputdigest.Known
 
 	// isJoined is true once Input is the concatenation of NamedInputs.
 	isJoined bool
@@ -59,7 +61,7 @@ func (job *Job) buildRequest(m *manifest.Manifest, device record.DeviceID) (*rec
 	if err := job.joinNamedInputs(request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidJob, err)
 	}
-	request.InputDigest, request.InputBytes = sha256.Sum256(job.Input), uint32(len(job.Input))
+	request.InputDigest, request.InputBytes = job.KnownDigest.GetOrCompute(job.Input), uint32(len(job.Input))
 	switch {
 	case job.Cost == ZeroCost:
 	case job.Cost == 0 && selected.IsUserKernel():

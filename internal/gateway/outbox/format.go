@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/inputdigest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -103,6 +104,7 @@ func (e *entry) buildJob(input []byte) client.Job {
 		Reference: e.reference, CaptureTime: time.UnixMilli(e.captureTimeMs), Input: input,
 	}
 	if len(input) == int(e.inputBytes) {
+		job.KnownDigest = inputdigest.New(e.inputDigest)
 		for _, part := range e.parts {
 			job.Input, job.NamedInputs, input = nil, append(job.NamedInputs, client.NamedInput{Name: part.Name, Data: input[:part.Bytes]}), input[part.Bytes:]
 		}
