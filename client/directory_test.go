@@ -317,8 +317,8 @@ func TestJobsQueuedOfflineOnAnOldCopyRunAfterPruning(t *testing.T) {
 
 // queueOffline leaves count jobs in directory that no seat has seen.
 func (f *fixture) queueOffline(directory string, count, inputBytes int) (jobs []client.Job) {
-	f.applyScenario(seatScenario{link: deviceapitest.Link{Down: true}}, 0, 1, 2, 3, 4, 5, 6)
-	defer f.applyScenario(seatScenario{}, 0, 1, 2, 3, 4, 5, 6)
+	f.setAllDown(true)
+	defer f.setAllDown(false)
 	process, device := f.openProcess(directory)
 	defer process.Close()
 	for range count {

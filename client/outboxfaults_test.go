@@ -90,6 +90,7 @@ func (f *fixture) refuseAll() {
 
 func (f *fixture) setAllDown(isDown bool) {
 	f.applyScenario(seatScenario{link: deviceapitest.Link{Down: isDown}}, 0, 1, 2, 3, 4, 5, 6)
+	f.setRelayLinks(deviceapitest.Link{Down: isDown})
 }
 
 func (f *fixture) requireCameraHead(expected int) {

@@ -37,7 +37,8 @@ type sharedJobs struct {
 	// syncError keeps new entries of the state from being sent.
 	syncError error
 	isPolling bool
-	// isDraining is true once Collect has returned the last job of this process, which may then exit at any time.
+	// isDraining is true once Collect has returned the last job of this process, which may then exit at any time. Through a relay
+	// that does no harm, since a request enters the log only with its input.
 	isDraining bool
 }
 
@@ -240,7 +241,7 @@ func (d *Device) waitForOtherInputs(ctx context.Context) {
 		return
 	}
 	d.shard.lock()
-	d.isDraining = true
+	d.isDraining = len(d.transmissions) > 0 && !d.hasRelays()
 	d.trimTransmissions()
 	pending := slices.DeleteFunc(slices.Collect(maps.Values(d.transmissions)), isComplete)
 	d.shard.unlock()
