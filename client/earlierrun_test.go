@@ -57,7 +57,7 @@ func (f *fixture) requireResumedSequences(directory string, jobs []client.Job, e
 func TestRestoredBacklogAdoptsItsRenumberedJobs(t *testing.T) {
 	for _, offset := range []time.Duration{0, -time.Hour, time.Hour} {
 		t.Run(fmt.Sprint("seat clocks ", offset), func(t *testing.T) {
-			runWithFixture(t, func(_ *testing.T, f *fixture) {
+			runOnBothPaths(t, func(_ *testing.T, f *fixture) {
 				f.Log.SetClockOffset(offset)
 				directory := f.createOldDirectory(40)
 				jobs := f.queueOffline(directory, 3, 1000)
@@ -151,6 +151,7 @@ func TestSearchContinuesInTheNextProcess(t *testing.T) {
 				f.requireCertified(job, result, err)
 				require.EqualValues(t, 201, result.JobID.Sequence)
 				require.Greater(t, processCount, 1)
+				time.Sleep(time.Second) // The seats' lookups end.
 				return
 			} else if processCount == 1 {
 				require.ErrorContains(t, err, "earlier run")

@@ -17,6 +17,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// runOnBothPaths runs test through the seats, and through relays.
+func runOnBothPaths(t *testing.T, test func(t *testing.T, f *fixture)) {
+	t.Run("seats", func(t *testing.T) { runWithFixture(t, test) })
+	t.Run("relays", func(t *testing.T) { runWithRelaysOf(t, cameraPrincipal.Owner, test) })
+}
+
 // openCountingProcess also returns the number of connections that the process has dialed.
 func (f *fixture) openCountingProcess(directory string) (*client.Device, *atomic.Int32) {
 	dialCount := new(atomic.Int32)
@@ -37,7 +43,7 @@ func (f *fixture) startLongJob(directory string) (*client.Client, *client.Device
 }
 
 func TestOtherProcessGetsAllEventsWithoutANetwork(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
 		directory := f.createDirectory()
 		f.runProcess(directory)
 		f.runGatewayJobs(directory, 2)
@@ -64,7 +70,7 @@ func TestOtherProcessGetsAllEventsWithoutANetwork(t *testing.T) {
 }
 
 func TestOtherProcessLearnsThatTheDeviceIsUnauthorized(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
 		directory, job := f.createDirectory(), f.newJob()
 		f.runProcess(directory)
 		f.Log.SetKey(cameraPrincipal, record.PublicKey{})
@@ -81,7 +87,7 @@ func TestOtherProcessLearnsThatTheDeviceIsUnauthorized(t *testing.T) {
 func TestOneOtherProcessTakesOverInBoundedTime(t *testing.T) {
 	for name, maxDelay := range map[string]time.Duration{"exit": 500 * time.Millisecond, "stop": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			runOnBothPaths(t, func(t *testing.T, f *fixture) {
 				directory := f.createDirectory()
 				f.runProcess(directory)
 				process, sender, long := f.startLongJob(directory)
@@ -112,7 +118,7 @@ func TestOneOtherProcessTakesOverInBoundedTime(t *testing.T) {
 
 // Without the sender file, no process sees another's heartbeat or loses its role.
 func TestSeveralSendersRunEachJobOnce(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
 		directory := f.createOldDirectory(3)
 		require.NoError(t, os.Mkdir(filepath.Join(directory, "sender"), 0o700))
 		f.setAllDown(true)
@@ -137,7 +143,7 @@ func TestSeveralSendersRunEachJobOnce(t *testing.T) {
 }
 
 func TestForgedReportIsIgnored(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
 		directory := f.createDirectory()
 		f.runProcess(directory)
 		f.startLongJob(directory)

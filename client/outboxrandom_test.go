@@ -17,7 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var outboxSeedCount = flag.Uint64("outbox-seeds", 40, "number of seeds of TestRandomCallsAndFaultsKeepOrderAndRunEachJobOnce")
+var outboxSeedCount = flag.Uint64("outbox-seeds", 40, "number of seeds of TestRandomCallsAndFaultsKeepOrderAndRunEachJobOnce; half as many more use relays")
 
 // outboxRun is a random sequence of calls by the processes of one directory.
 type outboxRun struct {
@@ -90,9 +90,12 @@ func (r *outboxRun) runStep() {
 
 // The directory starts with an old state, so its first requests are void.
 func TestRandomCallsAndFaultsKeepOrderAndRunEachJobOnce(t *testing.T) {
-	for seed := range *outboxSeedCount {
+	for seed := range *outboxSeedCount * 3 / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
+				if seed >= *outboxSeedCount {
+					f.relays = f.StartRelays(cameraPrincipal.Owner, 3)
+				}
 				r := &outboxRun{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), faultRandom: rand.New(rand.NewPCG(seed, 1))}
 				original := f.createDirectory()
 				for index := range 4 {
