@@ -16,16 +16,25 @@ Only the last two options were built.
 | A Unix socket in the directory | No polling, but a path of at most 107 bytes, a protocol, and still a heartbeat for SIGSTOP. `testing/synctest` cannot run it. |
 | Each process reads its proofs from the seats | A handshake for each process, which was N13-4. It would still need a file to learn of refusals. |
 | A sender stops with its last own job | Processes that stay alive then hand over after each job. At a round trip of 20 ms, the slowest of 25 jobs took 373 ms, where the test allows 336. |
-| **The sender writes a report file for each job, and stops after its last `Collect`** | Chosen. |
+| **The sender writes a report file for each job, and continues until it exits** | Chosen. Without a relay it begins no further input after its last `Collect`, since it would start a deadline that it may not meet. |
 
 The sender holds the lock of a numbered term, and rewrites a small file four times a second. An exit frees the lock. After 1.5 s of silence the others compete for the next term's lock, so exactly one wins.
 The role is no safety mechanism, since all senders send the state's requests. A test removes the file, and runs three at once.
 
 A caller's handle is only a proxy, also in the sender. So the sending code knows nothing of directories, and a takeover or a lost role creates or cancels handles that no caller sees.
 
-TIMINGS
+These are concurrent `submit` commands on one directory, until the last has exited: the median and range of five alternating runs, in ms. The commands and a cluster with 7 workers shared three cores of a busy machine.
+The jobs requested 1 ms, so each got a certified rejection, and compute is no part of the time.
 
-With real commands on a cluster of 392890d, two runs of 60 commands had 22 kills and 15 stops, and a copy of the directory from their middle was resumed afterwards. Each of the 119 queued inputs ran once.
+| Commands | Before | One sender, through seats | And through a relay | CPU of a command, in that order |
+|---|---|---|---|---|
+| 1 | 104 (91 to 149) | 83 (68 to 110) | 86 (67 to 92) | 49, 46, 42 |
+| 8 | 355 (334 to 627) | 321 (270 to 401) | 298 (226 to 355) | 57, 42, 42 |
+| 64 | 3,392 (3,237 to 3,958) | 2,090 (1,802 to 2,330) | 1,999 (1,738 to 2,848) | 87, 55, 53 |
+
+Only the last row is beyond the noise. With jobs of 50 ms, the cluster's compute hid most of it: 9.0 s against 7.9.
+
+Five runs of 60 real commands had 53 kills and 46 stops, two of them on a cluster of 392890d. A copy of the directory from the middle of each was resumed afterwards. All 297 logged jobs were certified, and no input ran twice.
 
 ## Finding an earlier run
 
@@ -46,4 +55,5 @@ The search also replaced the record of a request's lost predecessor, and a file 
 - A job that never ran needs `Retry` after a reboot, if its state is old and the missing requests are archived or over 1,024. Before, it ran, and that was K14's first open case: the two histories cannot be told apart.
 - A job that a copy runs, and the seats prune, within seconds of its queueing still runs twice. The seats' bound on the age of pruned requests is some seconds too low, so without this exception a new job fails just after a prune.
 - A process with open jobs polls three files, every 1 to 50 ms. An idle one does not.
-- The guess was that this would remove over a thousand lines. LINES
+- The guess was that this would remove over a thousand lines. It removed about 1,290 lines of the client, and added about 1,230: reports, the role and the search are not much shorter than what they replace.
+  What shrank is the interface to the sending code, to one hook for events and one predicate.
