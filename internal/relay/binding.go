@@ -13,9 +13,7 @@ import (
 const (
 	// minReplyTimeout covers a handshake, and a worker whose cores are busy.
 	minReplyTimeout = 20 * time.Millisecond
-	// After maxBusyReplies, the fleet probably has no free slot, and a job's further offers may queue.
-	maxBusyReplies = 3
-	// A job passes over an owner after maxFailuresPerOwner, so two cannot get it refused.
+	// A job passes over an owner after maxFailuresPerOwner, so two can neither get it refused nor make it queue.
 	maxFailuresPerOwner = 2
 	// maxBindingAge is how long replicas stay bound for a job that no seat has. Their answers are then stale, so
 	// a job with a slow upload is bound again once it can be sent.
@@ -44,8 +42,24 @@ type binding struct {
 type binder struct {
 	replyDelay delayEstimate
 	workers    [record.OwnerCount][]workerRecord
+	// waits holds the last reply of each owner.
+	waits [record.OwnerCount]ownerWait
 	// Until busyUntil, three owners were too lately busy to ask for free slots. Until fullUntil, they were too lately full to ask at all.
 	busyUntil, fullUntil time.Duration
+}
+
+type ownerWait struct{ wait, reportedAt time.Duration }
+
+// getUsualWait returns the third longest of the recent waits, which two liars cannot raise above an honest one.
+func (b *binder) getUsualWait(now time.Duration) time.Duration {
+	var waits [record.OwnerCount]time.Duration
+	for owner, last := range b.waits {
+		if now-last.reportedAt < maxQueueWait {
+			waits[owner] = last.wait
+		}
+	}
+	slices.Sort(waits[:])
+	return waits[record.OwnerCount-record.VoteQuorum]
 }
 
 type workerRecord struct {
@@ -126,7 +140,7 @@ func (b *binding) listWorkers() []record.WorkerID {
 
 // addRuns appends up to count runs on further owners, and reports whether it found that many.
 func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
-	expectedCount, mayQueue := len(j.runs)+count, len(j.busyWorkers) >= maxBusyReplies || r.now < r.binder.busyUntil
+	expectedCount, mayQueue := len(j.runs)+count, countOwners(j.busyWorkers) >= record.VoteQuorum || r.now < r.binder.busyUntil
 	r.addProposedRuns(j, expectedCount, mayQueue)
 	// Waiting at a trusted worker is better than a free slot at one that withholds.
 	for leniency := -1; leniency <= lastLeniency && len(j.runs) < expectedCount; leniency++ {
@@ -163,6 +177,7 @@ func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessa
 	}
 	known := r.binder.findWorker(offered.Worker)
 	known.runCount, known.reportedAt, known.avoidedUntil = reply.RunCount, r.now, 0
+	r.binder.waits[offered.Worker.Owner] = ownerWait{min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait), r.now}
 	switch {
 	case reply.Verdict.IsAcceptance():
 		r.acceptRun(j, offered, reply)
@@ -189,7 +204,12 @@ func countOwners(workers []record.WorkerID) int {
 func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage) {
 	offered.isAccepted, offered.isHeld = true, reply.Verdict == relayprotocol.Held
 	if offered.mayQueue {
-		offered.wait = min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait)
+		wait := min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait)
+		// A wait beyond those of the other owners counts as lateness.
+		offered.wait = min(wait, 2*r.binder.getUsualWait(r.now)+minVoteTimeout)
+		if !offered.isShadow && !r.isOwn(offered) {
+			r.recordDelay(offered.Worker, 0, wait-offered.wait)
+		}
 	}
 	if offered.hasStaleList {
 		r.sendOffer(j, offered, j.listWorkers())

@@ -18,8 +18,9 @@ const (
 	stallInterval = time.Second
 	// returnInterval spaces the returns to the own seat, whose proofs need no verification.
 	returnInterval = time.Second
-	// rivalInterval is how long a rival carries the jobs. It could otherwise hold them a little longer each time, and so raise the timeout.
-	rivalInterval = 2 * time.Second
+	// rivalInterval is how long a rival carries the jobs without a race. It could otherwise hold them a little longer each time, and so raise the timeout.
+	rivalInterval  = 2 * time.Second
+	failurePenalty = 30 * time.Second
 	// Three seats check each copy of a job, so the races of an overloaded log would cause ever more. Each job and each
 	// second repay this many copies.
 	copiesPerJob    = 0.1
@@ -51,8 +52,8 @@ const offsetBias = time.Duration(1 << 61)
 
 type carrier struct {
 	isConnected, isActive bool
-	// failedAt is when the seat was last replaced, or 0.
-	failedAt time.Duration
+	// turnAt orders the seats for a race. It is the time of the seat's last one, or failurePenalty after its last failure.
+	turnAt time.Duration
 	// logTimeOffset is the seat's estimate of the log time, less the relay's monotonic time, plus offsetBias. It is 0 until known.
 	logTimeOffset time.Duration
 }
@@ -122,7 +123,7 @@ func (r *Relay) HandleDisconnect(now time.Duration, seat record.Owner) {
 	if !known.isConnected {
 		return
 	}
-	known.isConnected, known.isActive, known.failedAt = false, false, now
+	known.isConnected, known.isActive, known.turnAt = false, false, now+failurePenalty
 	followed := r.listJobs(func(j *job) bool { return j.seats[seat].sentAt != 0 })
 	for _, j := range followed {
 		j.seats[seat] = subscription{}
@@ -144,8 +145,10 @@ func (r *Relay) reviewCarriers() {
 		c.activateOnly(c.own)
 		c.returnedAt = r.now
 		r.resendAwaitingJobs()
-	case !c.hasActiveSeat() || !own.isActive && r.now-c.racedAt >= rivalInterval && c.copyDebt == 0:
+	case !c.hasActiveSeat():
 		r.replaceCarriers()
+	case !own.isActive && r.now-c.racedAt >= rivalInterval && c.copyDebt == 0:
+		r.startRace(r.listCandidates(1))
 	case own.isActive && c.ownLag > maxOwnLag && c.copyDebt == 0:
 		r.replaceCarriers()
 		if own.isActive = false; !c.hasActiveSeat() {
@@ -165,28 +168,37 @@ func (r *Relay) replaceLateCarriers() {
 	}
 }
 
-// replaceCarriers activates the record.MaxFaultyOwners seats that failed longest ago. Among equals, relays start at
-// different seats. The replaced ones keep what they have, and may still answer. The own seat stays in the race.
+// replaceCarriers activates record.MaxFaultyOwners other seats. The replaced ones keep what they have, and may still answer. The own seat stays in the race.
 func (r *Relay) replaceCarriers() {
-	c, start := &r.carriers, int(r.carriers.own)+int(r.Directory.lastID.Index)
-	var candidates []*carrier
-	for offset := range record.OwnerCount {
-		if seat := &c.seats[(start+offset)%record.OwnerCount]; seat.isConnected && !seat.isActive && (seat != &c.seats[c.own] || c.ownLag <= maxOwnLag) {
-			candidates = append(candidates, seat)
-		}
-	}
+	c, candidates := &r.carriers, r.listCandidates(record.MaxFaultyOwners)
 	if len(candidates) == 0 {
 		return
 	}
 	for seat := range c.iterateActive {
-		c.seats[seat].isActive, c.seats[seat].failedAt = seat == c.own, r.now
+		c.seats[seat].isActive, c.seats[seat].turnAt = seat == c.own, r.now+failurePenalty
 	}
-	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(a.failedAt, b.failedAt) })
-	for _, seat := range candidates[:min(len(candidates), record.MaxFaultyOwners)] {
-		seat.isActive = true
-	}
-	c.replacedAt, c.racedAt, c.earlierCopyDebt = r.now, r.now, c.copyDebt
+	c.replacedAt, c.earlierCopyDebt = r.now, c.copyDebt
 	r.stats.CarrierChanges++
+	r.startRace(candidates)
+}
+
+// listCandidates returns up to count seats whose turn it is. Among equals, relays start at different seats.
+func (r *Relay) listCandidates(count int) (candidates []*carrier) {
+	c, start := &r.carriers, int(r.carriers.own)+int(r.Directory.lastID.Index)
+	for offset := range record.OwnerCount {
+		if seat := &c.seats[(start+offset)%record.OwnerCount]; seat.isConnected && !seat.isActive && (seat != &c.seats[c.own] || c.ownLag < returnLag) {
+			candidates = append(candidates, seat)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(a.turnAt, b.turnAt) })
+	return candidates[:min(len(candidates), count)]
+}
+
+func (r *Relay) startRace(challengers []*carrier) {
+	for _, seat := range challengers {
+		seat.isActive, seat.turnAt = true, max(seat.turnAt, r.now)
+	}
+	r.carriers.racedAt = r.now
 	r.resendAwaitingJobs()
 }
 

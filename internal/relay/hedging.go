@@ -14,8 +14,8 @@ const (
 	// A vote is late after minVoteTimeout or the usual timeout, plus one part in runTimeoutDivisor of the run.
 	minVoteTimeout    = 20 * time.Millisecond
 	runTimeoutDivisor = 8
-	// Each job earns hedgesPerJob. The debt may reach minHedgeBurst or the number of open jobs, since an owner may fail them all at once.
-	hedgesPerJob  = 1.0 / 8
+	// Each job earns hedgesPerJob, and a hedge is free if it has ended its job soon, without the late run's vote. The debt may reach minHedgeBurst or the number of open jobs, since an owner may fail them all at once.
+	hedgesPerJob  = 1.0 / 32
 	minHedgeBurst = 32
 	// hedgeRetryInterval follows a hedge that had no budget or no worker.
 	hedgeRetryInterval = 100 * time.Millisecond
@@ -80,6 +80,9 @@ func (r *Relay) handleVote(j *job, voter *run, vote *payload.Vote) {
 
 // closeRun follows the end of j. A doubtful run that is missing then has delayed nothing, but counts as if it had.
 func (r *Relay) closeRun(j *job, open *run) {
+	if open.isLate && !open.hasVoted && !open.isShadow && len(j.hedges) > 0 && r.now-j.boundAt < 4*(j.runDuration+r.hedger.voteLag.getTimeout()+minInputTimeout) {
+		r.hedger.debt = max(r.hedger.debt-1, 0)
+	}
 	if open.isDoubtful {
 		r.measureRun(j, open, j.runDuration+minVoteTimeout)
 	} else {
@@ -127,7 +130,9 @@ func (r *Relay) startHedges(j *job) {
 		return
 	}
 	earlierCount := len(j.runs)
-	if r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag))) && r.addRuns(j, count, 1) {
+	// A hedge that must queue for longer than it runs is unlikely to finish first.
+	isPromising := r.binder.getUsualWait(r.now) <= getCost(&j.Request)+minVoteTimeout || j.hasLostRun()
+	if isPromising && r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag))) && r.addRuns(j, count, 1) {
 		j.hedgeRetryAt = 0
 	} else {
 		j.hedgeRetryAt = r.now + hedgeRetryInterval
@@ -135,6 +140,11 @@ func (r *Relay) startHedges(j *job) {
 	for _, added := range j.runs[earlierCount:] {
 		r.sendOffer(j, added, []record.WorkerID{added.Worker})
 	}
+}
+
+// hasLostRun reports whether a run that the log has named will certainly not vote.
+func (j *job) hasLostRun() bool {
+	return j.countRuns(func(open *run) bool { return open.isLate && !open.isAccepted && !open.isShadow }) > 0
 }
 
 // logHedge follows the acceptance of a further run.

@@ -97,7 +97,7 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 	}
 	p.submitSteadily(count)
 	require.Len(t, p.runUntilIdle(), count)
-	require.InDelta(t, count*hedgesPerJob/2, p.relay.GetStats().Hedges, count*hedgesPerJob/2+100)
+	require.InDelta(t, count/16, p.relay.GetStats().Hedges, count/16)
 }
 
 func TestSpareRunsHideAWithheldVote(t *testing.T) {
@@ -116,4 +116,18 @@ func TestHeldRunGetsItsProofUnasked(t *testing.T) {
 	require.Len(t, p.runUntilIdle(), 1)
 	require.ElementsMatch(t, j.loggedWorkers, p.provenWorkers)
 	require.Equal(t, 2, p.sentInputCount, "a worker forwards nothing without credit")
+}
+
+func TestJobsPassTwoOwnersThatOverstateTheirWaits(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.getVerdict = func(id record.WorkerID, offer *relayprotocol.PeerMessage) relayprotocol.Verdict {
+			if isLiar(id) && !offer.MayQueue {
+				return relayprotocol.Busy
+			}
+			return relayprotocol.Accepted
+		}
+		p.getWorker = func(id record.WorkerID) workerModel { return workerModel{withholdsVotes: isLiar(id)} }
+		p.submitSteadily(jobCount)
+		require.Less(t, p.runUntilIdle()[jobCount-1], maxTimelyLatency)
+	})
 }

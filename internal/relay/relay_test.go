@@ -325,7 +325,7 @@ func TestRequestsBehindARefusedOneAreRefusedWithoutOffers(t *testing.T) {
 	p.schedule(20*time.Millisecond, func() {
 		offerCount := p.offerCount
 		p.getVerdict, inFlight, other = nil, p.submit("a", 0), p.submit("b", 0)
-		require.LessOrEqual(t, offerCount, maxBusyReplies+maxFailuresPerOwner*record.OwnerCount)
+		require.LessOrEqual(t, offerCount, record.VoteQuorum+maxFailuresPerOwner*record.OwnerCount)
 	})
 	p.schedule(overloadRetryAfterMs*time.Millisecond, func() {
 		p.sentSequences["a"] = 0
@@ -400,4 +400,13 @@ func TestEarlyOutcomeWithoutAnAckChangesNothing(t *testing.T) {
 	sendOutcome()
 	require.Len(t, p.runUntilIdle(), 1)
 	require.Zero(t, p.relay.GetStats())
+}
+
+// Three seats are faulty, so a race without the present carrier could have no honest one.
+func TestRivalCarrierStaysInItsRaces(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.seats[0].isSilent, p.seats[3].isSilent, p.seats[4].isSilent = true, true, true
+		p.submitSteadily(5 * jobCount)
+		require.Less(t, p.runUntilIdle()[5*jobCount-1], 200*time.Millisecond)
+	})
 }

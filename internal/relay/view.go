@@ -54,13 +54,11 @@ func (r *Relay) excludeWorkers(view *placement.View, j *job, includesBusy bool, 
 		excluded = slices.Concat(excluded, j.busyWorkers)
 	}
 	var failureCounts [record.OwnerCount]int
-	for index, id := range excluded {
+	for _, id := range excluded {
 		if hasSlots(view, id) {
 			view.Owners[id.Owner].Workers[id.Index].Slots = 0
 		}
-		if index < len(j.failedWorkers) {
-			failureCounts[id.Owner]++
-		}
+		failureCounts[id.Owner]++
 	}
 	for _, open := range j.runs {
 		failureCounts[open.Worker.Owner] = maxFailuresPerOwner

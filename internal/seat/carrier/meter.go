@@ -7,10 +7,11 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A request or vote of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has
-// in flight, and is about half of a seat's vote budget. tokensPerSecond covers the duplicates of honest failovers.
+// An entry of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has in flight while the log is slow.
+// The duplicates of honest failovers are lost, so an entry that the log takes returns tokensPerEntry, and time returns tokensPerSecond.
 const (
-	maxTokens       = 2048
+	maxTokens       = 8192
+	tokensPerEntry  = 1.125
 	tokensPerSecond = 200
 )
 
@@ -41,6 +42,6 @@ func (m *meter) returnTokens(counts *[record.OwnerCount]uint32) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for owner, count := range counts {
-		m.owners[owner].spentTokens = max(m.owners[owner].spentTokens-float64(count), 0)
+		m.owners[owner].spentTokens = max(m.owners[owner].spentTokens-tokensPerEntry*float64(count), 0)
 	}
 }
