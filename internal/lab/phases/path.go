@@ -87,8 +87,14 @@ func matchProcess(expected *process) func(*step) bool {
 	return func(s *step) bool { return s.process == expected }
 }
 
-func matchValue(expected record.Owner) func(*step) bool {
-	return func(s *step) bool { return s.value == int(expected) }
+// findVoteStep returns a step of owner's vote. It prefers a relay's before the outcome, since a liar's seat may hold the copy that it has got.
+func (j *tracedJob) findVoteStep(kind jobtrace.Kind, owner record.Owner) *step {
+	decided := j.findFirst(jobtrace.Decided, nil)
+	return cmp.Or(
+		j.findFirst(kind, func(s *step) bool {
+			return s.value == int(owner) && isAtWorker(s) && decided != nil && s.timeNs <= decided.timeNs
+		}),
+		j.findFirst(kind, func(s *step) bool { return s.value == int(owner) }))
 }
 
 // findLastRun returns the RunEnded of the voter whose vote was handed over last. It is nil if a voter's span is missing.
@@ -104,10 +110,10 @@ func (j *tracedJob) findLastRun(voters int) (last *step) {
 		}
 		// A collector that hands over all votes at once leaves the order of their arrival to decide.
 		timeNs := run.timeNs
-		if received := j.findFirst(jobtrace.VoteReceived, matchValue(owner)); received != nil {
+		if received := j.findVoteStep(jobtrace.VoteReceived, owner); received != nil {
 			timeNs = received.timeNs
 		}
-		if submitted := j.findFirst(jobtrace.VoteSubmitted, matchValue(owner)); submitted != nil && !j.hasOtherVote(submitted) {
+		if submitted := j.findVoteStep(jobtrace.VoteSubmitted, owner); submitted != nil && !j.hasOtherVote(submitted) {
 			timeNs = submitted.timeNs
 		}
 		if last == nil || timeNs > lastNs {
@@ -184,9 +190,8 @@ func computePath(job *tracedJob) *criticalPath {
 		return p
 	}
 	p.addWorkerPhases(run, end.value)
-	isVote := matchValue(run.process.target.Owner)
-	submitted := job.findFirst(jobtrace.VoteSubmitted, isVote)
-	p.endPhase(phaseOutput, job.findFirst(jobtrace.VoteReceived, isVote))
+	submitted := job.findVoteStep(jobtrace.VoteSubmitted, run.process.target.Owner)
+	p.endPhase(phaseOutput, job.findVoteStep(jobtrace.VoteReceived, run.process.target.Owner))
 	p.endPhase(phaseHandover, submitted)
 	if p.endPhase(phaseOrdering, decided); submitted != nil {
 		p.processes[phaseOrdering] = submitted.process // The seat that decided first is the least to blame.

@@ -50,6 +50,7 @@ func listRelayedSteps(extensionMs int) []scriptedStep {
 			scriptedStep{"seat:0", jobtrace.Extended, 400 + extensionMs, int(record.ReasonOverdue)})
 	}
 	for _, next := range append(listRunSteps("worker:3:0", 600, 1500, 2100, 3800), []scriptedStep{
+		{"seat:3", jobtrace.VoteReceived, 4000, 3}, {"seat:3", jobtrace.VoteSubmitted, 4000, 3}, {"seat:3", jobtrace.Decided, 9000, 1},
 		{relay, jobtrace.VoteReceived, 4600, 3}, {relay, jobtrace.VoteSubmitted, 5500, 3}, {relay, jobtrace.VoteSubmitted, 5500, 2}, {relay, jobtrace.VoteSubmitted, 5501, 1},
 		{"seat:1", jobtrace.Decided, 6500, 1}, {"seat:0", jobtrace.Decided, 9000, 1}, {relay, jobtrace.Delivered, 7600, 0}, {device, jobtrace.Certified, 8800, 0b1110},
 	}...) {
