@@ -37,9 +37,9 @@ type receivedOffer struct {
 // faultyReplica implements the behaviors of a worker toward the relays that offer it runs.
 type faultyReplica struct {
 	*faultyWorker
-	idle, busy, delayReplies, overstate, falsify *behavior
-	// overstatedJobs holds those that were accepted with overstatedWaitMs.
-	overstatedJobs recentJobs[struct{}]
+	idle, busy, delayReplies, overstate, delayOutput, falsify *behavior
+	// overstatedJobs holds those that were accepted with overstatedWaitMs, each with the behavior that caused it.
+	overstatedJobs recentJobs[*behavior]
 	voteBehaviors  []*behavior
 	votes          voteClient
 
@@ -51,7 +51,7 @@ type faultyReplica struct {
 func newFaultyReplica(w *faultyWorker) *faultyReplica {
 	r := &faultyReplica{
 		faultyWorker: w, idle: w.newBehavior(faults.ReportIdle), busy: w.newBehavior(faults.ReportBusy), delayReplies: w.newBehavior(faults.DelayReplies),
-		falsify: w.newBehavior(faults.FalsifyReplies), overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
+		delayOutput: w.newBehavior(faults.DelayOutput), falsify: w.newBehavior(faults.FalsifyReplies), overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
 	}
 	for _, name := range voteBehaviors {
 		r.voteBehaviors = append(r.voteBehaviors, w.newBehavior(name))
@@ -94,6 +94,19 @@ func (r *faultyReplica) findLoadLie(relayOwner record.Owner) *behavior {
 	return selected
 }
 
+// findOverstater returns the behavior that overstates the wait of a job, or nil. That is also delay_output, for half of the jobs,
+// so the generated attack has it under a name that earlier builds read.
+func (r *faultyReplica) findOverstater(relayOwner record.Owner, requestDigest record.Digest) *behavior {
+	switch job := (event{key: getJobKey(requestDigest), affectedOwners: []record.Owner{relayOwner}, worker: r.self}); {
+	case !faults.IsHonest(r.Faults, relayOwner):
+	case r.overstate.findFault(job) != nil:
+		return r.overstate
+	case job.key/2%2 == 0 && r.delayOutput.findFault(job) != nil: // The lowest bit chooses between withholding and forging.
+		return r.delayOutput
+	}
+	return nil
+}
+
 // selectFalseReply returns the variant of falsify_replies for a job, or "".
 func (r *faultyReplica) selectFalseReply(relayOwner record.Owner, requestDigest record.Digest) string {
 	job := event{key: getJobKey(requestDigest), affectedOwners: []record.Owner{relayOwner}, worker: r.self}
@@ -108,13 +121,12 @@ func (r *faultyReplica) selectFalseReply(relayOwner record.Owner, requestDigest 
 func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) bool {
 	relayOwner := offer.Request.JobID.Device.Owner
 	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Verdict: relayprotocol.Busy}
-	job := event{key: getJobKey(offer.RequestDigest), affectedOwners: []record.Owner{relayOwner}, worker: r.self}
-	switch overstates, lie := r.overstate.findFault(job) != nil && faults.IsHonest(r.Faults, relayOwner), r.findLoadLie(relayOwner); {
-	case overstates && offer.MayQueue:
-		r.overstatedJobs.storeValue(offer.RequestDigest, struct{}{})
+	switch overstater, lie := r.findOverstater(relayOwner, offer.RequestDigest), r.findLoadLie(relayOwner); {
+	case overstater != nil && offer.MayQueue:
+		r.overstatedJobs.storeValue(offer.RequestDigest, overstater)
 		return true
-	case overstates:
-		r.overstate.countVariant("busy")
+	case overstater != nil:
+		overstater.countVariant("busy")
 	case r.selectFalseReply(relayOwner, offer.RequestDigest) == falseFull:
 		reply.Verdict = relayprotocol.Full
 		r.falsify.countVariant(falseFull)
@@ -138,9 +150,9 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 			r.recordOffer(peer.TLSKey, message)
 		}
 	case relayprotocol.PeerReply:
-		if _, isOverstated := r.overstatedJobs.findValue(message.RequestDigest); isOverstated {
+		if overstater, isOverstated := r.overstatedJobs.findValue(message.RequestDigest); isOverstated {
 			message.RunCount, message.WaitMs = 0, overstatedWaitMs
-			r.overstate.countVariant("wait")
+			overstater.countVariant("wait")
 		} else if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
 			message.RunCount, message.WaitMs = 0, 0
 			r.idle.countVariant("reply")

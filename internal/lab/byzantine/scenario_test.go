@@ -99,7 +99,7 @@ var scenarios = []scenario{
 		name:       "large inputs",
 		behaviors:  []faults.Behavior{faults.WithholdInput, faults.CorruptInput, faults.ReportIdle, faults.DelayOutput},
 		inputBytes: 200_000,
-		variants:   []string{"report_idle.reply", "delay_output.relayed"},
+		variants:   []string{"report_idle.reply", "delay_output.relayed", "delay_output.busy"},
 	},
 	{
 		name:       "forwarding",
