@@ -130,7 +130,7 @@ func (v *DelegatedVote) CodeWithoutSubject(c *codec.Codec) {
 // CountedVote records that the log has counted a vote for its job.
 type CountedVote struct {
 	DelegatedVote
-	// Output is empty if an earlier CountedVote of the job holds the same output.
+	// Output is empty if an earlier CountedVote of the job holds the same output, or if that exceeds MaxOutputBytes.
 	Output []byte
 }
 

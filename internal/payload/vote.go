@@ -17,6 +17,8 @@ const maxVoteOutputBytes = MaxVotes * record.MaxOutputBytes
 // Vote is a worker's signed output. Any seat may propose it.
 type Vote struct {
 	record.Vote
+	// OutputDigest is zero, or else the plain SHA-256 of an output that the vote omits.
+	OutputDigest record.Digest
 	// Key makes the signature check stateless. The scheduler compares it with the key of the assigned worker.
 	Key record.PublicKey
 	// Signature covers GetWorkerVote.
@@ -32,7 +34,7 @@ func SignVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote) 
 
 // GetWorkerVote returns what the worker has signed, if it has this build's kernels.
 func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
-	return v.BuildWorkerVote(id.ComputeCommitment(v.RequestDigest, v.Worker.Owner, v.Output))
+	return v.BuildWorkerVote(id.HashCommitment(record.OutputCommitment{RequestDigest: v.RequestDigest, Owner: v.Worker.Owner, OutputDigest: v.GetOutputDigest()}))
 }
 
 // BuildWorkerVote is GetWorkerVote for a known commitment.
@@ -46,8 +48,8 @@ func computeCommitments(id record.ConsortiumID, votes []Vote) []record.Digest {
 	var outputDigest record.Digest
 	for index := range votes {
 		vote := &votes[index]
-		if index == 0 || !bytes.Equal(vote.Output, votes[index-1].Output) {
-			outputDigest = sha256.Sum256(vote.Output)
+		if index == 0 || !vote.Repeats(&votes[index-1]) {
+			outputDigest = vote.GetOutputDigest()
 		}
 		commitments[index] = id.HashCommitment(record.OutputCommitment{RequestDigest: vote.RequestDigest, Owner: vote.Worker.Owner, OutputDigest: outputDigest})
 	}
@@ -70,28 +72,63 @@ func verifyVotes(id record.ConsortiumID, votes []Vote, commitments []record.Dige
 	return batch.VerifyAll()
 }
 
+// OmitsOutput reports whether the vote has only OutputDigest.
+func (v *Vote) OmitsOutput() bool { return v.OutputDigest != record.Digest{} }
+
+// GetOutputDigest returns the plain SHA-256 of the output.
+func (v *Vote) GetOutputDigest() record.Digest {
+	if v.OmitsOutput() {
+		return v.OutputDigest
+	}
+	return sha256.Sum256(v.Output)
+}
+
 // IsLarge reports whether the output counts only for a kernel that declares a higher limit.
 func (v *Vote) IsLarge() bool { return len(v.Output) > record.MaxOutputBytes }
 
 // Repeats reports whether previous, which may be nil, has the same request digest and output.
 func (v *Vote) Repeats(previous *Vote) bool {
-	return previous != nil && v.RequestDigest == previous.RequestDigest && bytes.Equal(v.Output, previous.Output)
+	return previous != nil && v.RequestDigest == previous.RequestDigest && v.OutputDigest == previous.OutputDigest && bytes.Equal(v.Output, previous.Output)
 }
 
 // Code lists the fields of a vote that follows no other.
 func (v *Vote) Code(c *codec.Codec) { v.codeAfter(c, nil) }
 
+// voteForm says what precedes a vote's worker.
+type voteForm uint8
+
+const (
+	// formOutput has the request digest and the output, and formDigest the request digest and the output's digest.
+	formOutput voteForm = iota
+	// formRepeated has nothing, since those are the previous vote's.
+	formRepeated
+	formDigest
+)
+
+func (v *Vote) getForm(previous *Vote) voteForm {
+	if v.Repeats(previous) {
+		return formRepeated
+	} else if v.OmitsOutput() {
+		return formDigest
+	}
+	return formOutput
+}
+
 // codeAfter leaves out the request digest and the output if they are those of previous.
 func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
-	isRepeated := v.Repeats(previous)
-	if c.Bool(&isRepeated); !isRepeated {
+	form := v.getForm(previous)
+	switch codec.Enum(c, "vote form", &form, formOutput, formDigest); {
+	case form == formOutput:
 		v.RequestDigest.Code(c)
 		c.Bytes("output", &v.Output, record.MaxDeclaredOutputBytes)
-	} else if c.Decoding() && previous != nil {
-		v.RequestDigest, v.Output = previous.RequestDigest, previous.Output
+	case form == formDigest:
+		v.RequestDigest.Code(c)
+		v.OutputDigest.Code(c)
+	case c.Decoding() && previous != nil:
+		v.RequestDigest, v.Output, v.OutputDigest = previous.RequestDigest, previous.Output, previous.OutputDigest
 	}
-	if c.Decoding() && isRepeated != v.Repeats(previous) {
-		c.Failf("a vote must omit its request digest and output exactly if they repeat")
+	if c.Decoding() && form != v.getForm(previous) {
+		c.Failf("a vote must omit its request digest and output exactly if they repeat, and has no output digest of zero")
 	}
 	v.Worker.Code(c)
 	v.Key.Code(c)

@@ -156,11 +156,23 @@ func (r *Relay) flushEntries(j *job) {
 	}
 }
 
-// awaitOutcome expects a proof only if the relay's votes decide the job.
+// awaitOutcome expects a proof only if the relay's votes decide the job. A large output takes a further commit and may be paced, and
+// another carrier would log a second copy. If this one drops it, the replicas' own seats take over.
 func (r *Relay) awaitOutcome(j *job) {
-	if j.proofDueAt, j.timeoutCount = 0, 0; j.countMatchingVotes() >= record.VoteQuorum {
+	if j.proofDueAt, j.timeoutCount = 0, 0; j.countMatchingVotes() >= record.VoteQuorum && !j.hasLargeOutput() {
 		r.awaitProof(j)
 	}
+}
+
+// hasLargeOutput reports whether a quorum of the votes is large, which two liars cannot cause.
+func (j *job) hasLargeOutput() bool {
+	largeCount := 0
+	for index := range j.votes {
+		if j.votes[index].IsLarge() {
+			largeCount++
+		}
+	}
+	return largeCount >= record.VoteQuorum
 }
 
 func (r *Relay) handleProofTimeout(j *job) {

@@ -1,15 +1,14 @@
 package scheduler
 
 import (
-	"crypto/sha256"
-
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // This file covers the jobs whose kernels declare outputs above record.MaxOutputBytes. The state holds only the digests
-// of their outputs, and the vote that completes a quorum brings the bytes.
+// of their outputs, and so may a vote. Only the one that completes a quorum must bring the bytes.
 
 // outputAccount is one device owner's charge for the bytes of outputs beyond record.MaxOutputBytes. An open job reserves
 // its kernel's limit, and its outcome replaces that with the real size.
@@ -47,26 +46,45 @@ func (s *Scheduler) checkOutputQuota(request *record.Request) (retryAfterMs uint
 	return budgetRetryAfterMs, false
 }
 
-// chargeOutput takes the outcome of j. A job that failed after a vote pays for its limit, since the log took those bytes too.
+// chargeOutput takes the outcome of j.
 func (t *tracker) chargeOutput(j *job, outcome *record.Outcome) {
-	if outcome.Status == record.StatusCertified {
-		t.outputAccounts[j.DeviceOwner].debtBytes += int64(max(len(outcome.Output)-record.MaxOutputBytes, 0))
-	} else if j.hasVote() {
-		t.outputAccounts[j.DeviceOwner].debtBytes += j.extraOutputBytes
+	t.outputAccounts[j.DeviceOwner].debtBytes += int64(max(len(outcome.Output)-record.MaxOutputBytes, 0))
+}
+
+// allowsOutput reports whether vote can count with its output, or without it.
+func (j *job) allowsOutput(vote *payload.Vote) bool {
+	if vote.OmitsOutput() {
+		return j.extraOutputBytes > 0 && !j.isCompletedBy(vote.OutputDigest)
 	}
+	return int64(len(vote.Output)) <= record.MaxOutputBytes+j.extraOutputBytes
 }
 
-func (j *job) allowsOutput(output []byte) bool {
-	return int64(len(output)) <= record.MaxOutputBytes+j.extraOutputBytes
+// isCompletedBy reports whether a further vote for outputDigest would certify j.
+func (j *job) isCompletedBy(outputDigest record.Digest) bool {
+	outputIndex := j.findOutput(outputDigest[:])
+	return !j.hasEnded && outputIndex >= 0 && j.countVotesFor(uint8(outputIndex)) == record.VoteQuorum-1
 }
 
-// getOutputKey returns what j.outputs holds for output.
-func (j *job) getOutputKey(output []byte) []byte {
+// getOutputKey returns what j.outputs holds for the output of vote.
+func (j *job) getOutputKey(vote *payload.Vote) []byte {
 	if j.extraOutputBytes == 0 {
-		return output
+		return vote.Output
 	}
-	digest := sha256.Sum256(output)
+	digest := vote.GetOutputDigest()
 	return digest[:]
+}
+
+// setCountedOutput gives the record of a job's first vote for an output that output. Only the outcome holds a large one.
+func (s *Scheduler) setCountedOutput(j *job, vote proposedVote) {
+	switch {
+	case vote.IsLarge() || vote.OmitsOutput():
+		if s.output.LargeOutputDigests == nil {
+			s.output.LargeOutputDigests = map[record.Digest]record.Digest{}
+		}
+		s.output.LargeOutputDigests[vote.counted.Commitment] = vote.GetOutputDigest()
+	case j.findOutput(j.getOutputKey(vote.Vote)) < 0:
+		vote.counted.Output = vote.Output
+	}
 }
 
 // getCertifiedOutput returns a copy of output, which is that of j.outputs[outputIndex].

@@ -275,3 +275,31 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, request *record.Request, w
 	}
 	return s.checkQuota(query, request, s.findKernelDigest(request))
 }
+
+// OutputNeed says whether the log needs the bytes of a vote's large output.
+type OutputNeed uint8
+
+// The needs.
+const (
+	// OutputOfUnknownJob is that of a job that is not assigned yet, or that has ended.
+	OutputOfUnknownJob OutputNeed = iota
+	OutputNotNeeded
+	// OutputMayBeNeeded is that of a vote that the log has not counted yet.
+	OutputMayBeNeeded
+	// OutputNeeded means that the vote would certify its job.
+	OutputNeeded
+)
+
+// GetOutputNeed takes a vote with its output, which has outputDigest.
+func (s *Scheduler) GetOutputNeed(vote *payload.Vote, outputDigest record.Digest) OutputNeed {
+	j := s.jobs.table.byDigest[vote.RequestDigest]
+	switch target, _ := s.findVoteTarget(vote); {
+	case j == nil:
+		return OutputOfUnknownJob
+	case j.hasEnded || j.runs[vote.Worker.Owner].state == runVoted || !j.allowsOutput(vote):
+		return OutputNotNeeded
+	case target != nil && j.isCompletedBy(outputDigest):
+		return OutputNeeded
+	}
+	return OutputMayBeNeeded
+}

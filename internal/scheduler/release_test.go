@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -145,18 +146,29 @@ func runLargeOutputs(t *testing.T, observe observer) {
 	c, largest := newLargeOutputCluster(t, observe), make([]byte, record.MaxDeclaredOutputBytes)
 	digest, _ := c.submitVersion(0, 1)
 	require.Empty(t, c.vote(0, digest, largest[:record.MaxOutputBytes+1]).Records, "the kernel declares no large output")
+	require.Empty(t, c.voteWithoutOutput(record.WorkerID{}, digest, correctOutput).Records, "nor may its votes omit one")
 	c.advanceToOutcome()
 
 	digest, result := c.submitVersion(0, 2)
 	replicas, snapshotBytes := findOnly[*record.Assignment](t, result.Records).Replicas, len(c.scheduler.AppendSnapshot(nil))
-	require.Equal(t, largest, findOnly[*record.CountedVote](t, c.vote(replicas[0].Worker.Owner, digest, largest).Records).Output)
-	require.Empty(t, findOnly[*record.CountedVote](t, c.vote(replicas[1].Worker.Owner, digest, largest).Records).Output)
+	getNeed := func(index int) scheduler.OutputNeed {
+		return c.scheduler.GetOutputNeed(&c.signVote(replicas[index].Worker, digest, largest)[0], sha256.Sum256(largest))
+	}
+	require.Empty(t, findOnly[*record.CountedVote](t, c.vote(replicas[0].Worker.Owner, digest, largest).Records).Output)
+	require.Equal(t, []scheduler.OutputNeed{scheduler.OutputNotNeeded, scheduler.OutputMayBeNeeded}, []scheduler.OutputNeed{getNeed(0), getNeed(1)})
+	result = c.voteWithoutOutput(replicas[1].Worker, digest, largest)
+	require.Equal(t, record.Digest(sha256.Sum256(largest)), result.LargeOutputDigests[findOnly[*record.CountedVote](t, result.Records).Commitment])
+	require.Empty(t, c.voteWithoutOutput(replicas[2].Worker, digest, largest).Records, "a digest cannot complete the quorum")
+	require.Equal(t, scheduler.OutputNeeded, getNeed(2))
 	require.Less(t, len(c.scheduler.AppendSnapshot(nil)), snapshotBytes+100, "the state holds the output")
 	require.Equal(t, largest, findOnly[*record.Outcome](t, c.vote(replicas[2].Worker.Owner, digest, largest).Records).Output)
+	require.Equal(t, scheduler.OutputOfUnknownJob, getNeed(2))
+}
 
-	digest, _ = c.submitVersion(0, 2)
-	c.vote(c.replicas[digest][0].Worker.Owner, digest, largest)
-	require.NotEqual(t, record.StatusCertified, c.advanceToOutcome())
+func (c *cluster) voteWithoutOutput(worker record.WorkerID, digest record.Digest, output []byte) *scheduler.Result {
+	votes := c.signVote(worker, digest, output)
+	votes[0].Output, votes[0].OutputDigest = nil, sha256.Sum256(output)
+	return c.apply(worker.Owner, payload.Payload{Votes: votes})
 }
 
 // runOutputCharges is a rule workload.

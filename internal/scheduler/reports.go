@@ -115,7 +115,7 @@ func (s *Scheduler) applyVote(vote proposedVote) {
 	if delegation == nil {
 		bucket.ChargeUnits(budget.KeyCheckUnits)
 	}
-	if j == nil || delegation == nil || !j.allowsOutput(vote.Output) {
+	if j == nil || delegation == nil || !j.allowsOutput(vote.Vote) {
 		bucket.ChargeUnits(budget.ComputeIgnoredVoteUnits(vote.Output))
 		s.output.stats.IgnoredVotes++
 		return
@@ -123,13 +123,11 @@ func (s *Scheduler) applyVote(vote proposedVote) {
 	vote.counted.DelegatedVote = record.DelegatedVote{
 		WorkerVote: vote.BuildWorkerVote(*vote.commitment), Signature: vote.Signature, Key: vote.Key, DelegationSignature: *delegation,
 	}
-	if j.findOutput(j.getOutputKey(vote.Output)) < 0 {
-		vote.counted.Output = vote.Output
-	}
+	s.setCountedOutput(j, vote)
 	s.output.emitRecord(vote.counted)
 	s.output.CarriedEntries[vote.author][j.DeviceOwner]++
 	s.fleet[vote.Worker.Owner].LastVoteMs = s.clock.nowMs
-	s.jobs.countVote(j, &vote.Vote.Vote)
+	s.jobs.countVote(j, vote.Vote)
 }
 
 // findVoteTarget returns the job if it lacks a vote of that owner, and was assigned to the vote's worker under the vote's key.

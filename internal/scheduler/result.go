@@ -49,6 +49,8 @@ type Result struct {
 	Deferrals []Deferral
 	// CarriedEntries counts the votes and hedges that took effect, by the seat that proposed them, and then by the owner of their jobs' devices.
 	CarriedEntries [record.OwnerCount][record.OwnerCount]uint32
+	// LargeOutputDigests has the output digest of each counted vote whose output is large, by the vote's commitment.
+	LargeOutputDigests map[record.Digest]record.Digest
 	// Contradictions are rate-limited for each accused owner.
 	Contradictions []Contradiction
 }

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func (t *tracker) countVote(j *job, vote *record.Vote) {
+func (t *tracker) countVote(j *job, vote *payload.Vote) {
 	owner := vote.Worker.Owner
 	r := &j.runs[owner]
 	t.output.stats.CountedVotes++
@@ -22,7 +23,7 @@ func (t *tracker) countVote(j *job, vote *record.Vote) {
 		t.scoreVote(j, r)
 		t.closeRun(j, r, runVoted)
 	}
-	outputKey := j.getOutputKey(vote.Output)
+	outputKey := j.getOutputKey(vote)
 	outputIndex := j.findOutput(outputKey)
 	if outputIndex < 0 {
 		outputIndex = len(j.outputs)

@@ -256,7 +256,7 @@ func (s *seat) publishStep(step executor.Step) {
 	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	s.statusPage.NotifyEntry(step.Entry)
-	s.disagreements.ObserveEntry(s.config.Manifest.ID(), step.Entry)
+	s.disagreements.ObserveEntry(s.config.Manifest.ID(), step.Entry, step.Result.LargeOutputDigests)
 	for _, item := range step.Entry.Records {
 		if evidence, ok := item.(*record.Evidence); ok {
 			s.options.Logger.Warn("the log recorded evidence of cheating", "accused", s.config.Manifest.FindEpoch(evidence.GetEpoch()).Owners[evidence.Accused].Name,

@@ -30,7 +30,7 @@ func (w *worker) handlePeerMessage(peerKey record.PublicKey, body []byte) error 
 			return nil
 		}
 	case relayprotocol.PeerVote:
-		if !w.isWorthVerifying(peerKey, message) || message.Vote.IsLarge() && !w.allowsOutput(message.RequestDigest, message.Vote.Output) {
+		if !w.isWorthVerifying(peerKey, message) || message.Vote.OmitsOutput() || message.Vote.IsLarge() && !w.allowsOutput(message.RequestDigest, message.Vote.Output) {
 			return nil
 		} else if !message.Vote.Verify(id) {
 			return errors.New("the vote's signature is invalid")

@@ -87,6 +87,7 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 	step := t.executor.Apply(commit)
 	state := t.executor.GetScheduler()
 	t.mempool.ApplyCommit(commit, step.Result.Deferrals, state.GetBudget(t.owner)) // reconcileOwner repeats lost reports.
+	t.mempool.ReviewLargeVotes(state.GetOutputNeed)
 	t.core.SetJobsOpen(state.GetOpenJobCount() > 0)
 	if step.Entry == nil {
 		return

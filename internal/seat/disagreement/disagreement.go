@@ -60,8 +60,8 @@ var noVote record.Digest
 
 var emptyOutputDigest = record.Digest(sha256.Sum256(nil))
 
-// ObserveEntry takes the final entries in order. It tolerates gaps.
-func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntry) {
+// ObserveEntry takes the final entries in order. It tolerates gaps. largeOutputDigests is that of the entry's scheduler.Result.
+func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntry, largeOutputDigests map[record.Digest]record.Digest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.clockMs = entry.Checkpoint.ClockMs; d.clockMs >= d.nextRotationMs {
@@ -85,7 +85,11 @@ func (d *Detector) ObserveEntry(id record.ConsortiumID, entry *record.LedgerEntr
 			}
 		case *record.CountedVote:
 			if job := d.findJob(item.RequestDigest); job != nil {
-				job.addVote(item.Worker.Owner, job.findOutputDigest(id, item), d.clockMs+windowMs)
+				outputDigest, isLarge := largeOutputDigests[item.Commitment]
+				if !isLarge {
+					outputDigest = job.findOutputDigest(id, item)
+				}
+				job.addVote(item.Worker.Owner, outputDigest, d.clockMs+windowMs)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func newTestLog() *testLog {
 func (l *testLog) appendRecords(records ...record.Record) {
 	entry := &record.LedgerEntry{Records: records}
 	entry.Checkpoint.ClockMs = l.timeMs
-	l.ObserveEntry(l.manifest.ID(), entry)
+	l.ObserveEntry(l.manifest.ID(), entry, nil)
 }
 
 func (l *testLog) assignJob(kernelIndex int) record.Digest {
@@ -161,6 +161,6 @@ func BenchmarkObserveJob(b *testing.B) {
 	}
 	entry.Records = append(entry.Records, &record.Outcome{RequestDigest: job})
 	for b.Loop() {
-		l.ObserveEntry(l.manifest.ID(), entry)
+		l.ObserveEntry(l.manifest.ID(), entry, nil)
 	}
 }

@@ -122,6 +122,7 @@ func (a *Application) ApplyCommit(commit *consensus.Commit) error {
 	stats := a.State.executor.GetScheduler().GetStats()
 	a.waste.addCommit(commit, step.Result.Deferrals, &stats.JunkEntries, a.restrictAuthor)
 	needsReports := a.Mempool.ApplyCommit(commit, step.Result.Deferrals, a.State.executor.GetScheduler().GetBudget(a.Owner))
+	a.Mempool.ReviewLargeVotes(a.State.executor.GetScheduler().GetOutputNeed)
 	followResult := a.prepareFollower(step.Result)
 	err := a.taskStage.add(func() error {
 		a.Dispatcher.Publish(step.Result)

@@ -173,7 +173,7 @@ func (p *Page) findVotes(ctx context.Context, job *ledger.Job) (votes []loggedVo
 			break
 		}
 		for recordIndex, item := range entry.Records {
-			if vote, found := p.readVote(item, requestDigest, votes); found && !hasVoted[vote.Worker.Owner] {
+			if vote, found := p.readVote(item, requestDigest, job.Certificate, votes); found && !hasVoted[vote.Worker.Owner] {
 				hasVoted[vote.Worker.Owner] = true
 				votes = append(votes, loggedVote{vote, record.Inclusion{Checkpoint: &entry.SignedCheckpoint, Index: uint32(recordIndex)}})
 			}
@@ -183,7 +183,7 @@ func (p *Page) findVotes(ctx context.Context, job *ledger.Job) (votes []loggedVo
 }
 
 // readVote returns the first vote in item for requestDigest. Its output may be that of an earlier vote.
-func (p *Page) readVote(item record.Record, requestDigest record.Digest, earlier []loggedVote) (vote record.Vote, found bool) {
+func (p *Page) readVote(item record.Record, requestDigest record.Digest, proof *record.Certificate, earlier []loggedVote) (vote record.Vote, found bool) {
 	switch item := item.(type) {
 	case *record.CountedVote:
 		if item.RequestDigest != requestDigest {
@@ -192,6 +192,8 @@ func (p *Page) readVote(item record.Record, requestDigest record.Digest, earlier
 		vote = record.Vote{RequestDigest: requestDigest, Worker: item.Worker, Output: item.Output}
 		if index := slices.IndexFunc(earlier, func(other loggedVote) bool { return item.IsFor(p.config.Manifest.ID(), other.Output) }); index >= 0 {
 			vote.Output = earlier[index].Output
+		} else if proof != nil && item.IsFor(p.config.Manifest.ID(), proof.Outcome.Record.Output) {
+			vote.Output = proof.Outcome.Record.Output // No vote's record holds a large output.
 		}
 		return vote, true
 	case *record.VoteBatch:
