@@ -16,13 +16,13 @@ const (
 )
 
 var (
-	// strictKeys holds four times the workers of the port in each generation, and at most 97 MiB.
+	// strictKeys holds four times the workers of the port in each generation, and at most 82 MiB.
 	strictKeys = keyCache{
-		generationSize: 1024, maxLargeTableCount: 384, minUseCount: 1, smallShape: smallShape, largeShape: largeShape,
+		generationSize: 1024, maxLargeTableCount: 320, minUseCount: 1, smallShape: smallShape, largeShape: largeShape,
 		isAcceptable: func(key [32]byte) bool { return ValidateKey(key) == nil },
 	}
-	// deviceKeys holds at most 110 MiB. Most of the port's devices rarely send a job, and get no table.
-	deviceKeys = keyCache{generationSize: 8192, maxLargeTableCount: 64, minUseCount: 3, smallShape: smallShape, largeShape: largeShape}
+	// deviceKeys holds at most 62 MiB. Most of the port's devices rarely send a job, and get no table.
+	deviceKeys = keyCache{generationSize: 4096, maxLargeTableCount: 64, minUseCount: 3, smallShape: smallShape, largeShape: largeShape}
 	basePoints = keyCache{generationSize: 1, maxLargeTableCount: 1, minUseCount: 1, smallShape: smallBaseShape, largeShape: largeBaseShape}
 )
 
