@@ -32,6 +32,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
 | [signature-speed](signature-speed.md) | Device signatures with AVX-512 IFMA: built, measured, not kept. |
 | [shared-checks](shared-checks.md) | Three seats check a device signature for all seven. |
+| [seat-cpu](seat-cpu.md) | Where a relayed job's CPU time goes, and the tables that halve a signature check. |
 | [transport](transport.md) | Noticing a silent partition, and its end. |
 | **Storage** | |
 | [wal](wal.md) | Cheap syncs, and telling a torn tail from corruption. |
