@@ -27,7 +27,8 @@ type balancer struct {
 // reviewBalance follows the start of j.
 func (r *Relay) reviewBalance(j *job) {
 	b, self, siblings := &r.balancer, r.Directory.GetSelf().Worker, r.Directory.fleet[r.Directory.owner]
-	if r.now < b.nextMoveAt {
+	// Only the seat's sums tell of the siblings.
+	if r.now < b.nextMoveAt || r.now >= r.delays.pooledUntil {
 		return
 	}
 	b.comparisonCount++

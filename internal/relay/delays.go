@@ -71,6 +71,8 @@ type ownerDelays struct {
 type delayTable struct {
 	owners    [record.OwnerCount]ownerDelays
 	decayedAt time.Duration
+	// pooledUntil is viewTimeout after the last sums of the own seat.
+	pooledUntil time.Duration
 	// unreported holds the own observations until reportAt, which is 0 without any.
 	unreported Pool
 	reportAt   time.Duration
@@ -144,6 +146,7 @@ func (r *Relay) reportDelays() {
 
 // HandleObservations takes the sums from the own seat. They repeat this relay's own, which so count twice.
 func (r *Relay) HandleObservations(now time.Duration, observations relayprotocol.Observations) {
+	r.delays.pooledUntil = now + viewTimeout
 	for _, added := range observations {
 		if r.Directory.FindWorker(added.Worker) != nil {
 			r.delays.addObservation(now, added)

@@ -410,3 +410,12 @@ func TestRivalCarrierStaysInItsRaces(t *testing.T) {
 		require.Less(t, p.runUntilIdle()[5*jobCount-1], 200*time.Millisecond)
 	})
 }
+
+func TestRelayWithoutItsSeatsSumsMovesNoDevice(t *testing.T) {
+	p := newPort(t, 1)
+	// All workers are equally distant, but the relay measures only itself.
+	p.inputBytes, p.getWorker = largeInputBytes, func(record.WorkerID) workerModel { return workerModel{inputDelay: 10 * time.Millisecond} }
+	p.submitSteadily(jobCount)
+	require.Len(t, p.runUntilIdle(), jobCount)
+	require.Empty(t, p.moveTargets)
+}
