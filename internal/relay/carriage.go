@@ -42,7 +42,7 @@ type carriage struct {
 	votes        []payload.Vote
 	flushedCount int
 	flushAt      time.Duration
-	// proofDueAt is set while the job awaits its ack, or has the votes for its outcome.
+	// proofDueAt is set while the job awaits its ack, or expectsProof.
 	proofDueAt   time.Duration
 	timeoutCount int
 }
@@ -156,12 +156,17 @@ func (r *Relay) flushEntries(j *job) {
 	}
 }
 
-// awaitOutcome expects a proof only if the relay's votes decide the job. A large output takes a further commit and may be paced, and
-// another carrier would log a second copy. If this one drops it, the replicas' own seats take over.
 func (r *Relay) awaitOutcome(j *job) {
-	if j.proofDueAt, j.timeoutCount = 0, 0; j.countMatchingVotes() >= record.VoteQuorum && !j.hasLargeOutput() {
+	if j.proofDueAt, j.timeoutCount = 0, 0; j.expectsProof() {
 		r.awaitProof(j)
 	}
+}
+
+// expectsProof reports whether the relay's votes decide the job, or differ so that only an extension can bring further ones. A large output
+// takes a further commit and may be paced, and another carrier would log a second copy. If this one drops it, the replicas' own seats take over.
+func (j *job) expectsProof() bool {
+	return len(j.votes) >= record.VoteQuorum && !j.hasLargeOutput() &&
+		(j.countMatchingVotes() >= record.VoteQuorum || j.countRuns(func(open *run) bool { return !open.hasVoted && !open.isLate }) == 0)
 }
 
 // hasLargeOutput reports whether a quorum of the votes is large, which two liars cannot cause.
@@ -274,10 +279,24 @@ func (r *Relay) handleDenial(j *job, seat record.Owner, answer *deviceprotocol.A
 		}
 	}
 	switch {
-	case denialCount >= record.VoteQuorum || seat == r.Directory.owner && !isCarried:
+	case seat == r.Directory.owner && (denialCount >= record.VoteQuorum || !isCarried):
 		r.denyJob(j, *answer)
+	case denialCount >= record.VoteQuorum:
+		r.denyJob(j, convertRivalDenial(answer))
 	case !isCarried && !r.sendToCarriers(j):
 		r.replaceCarriers()
 		r.sendToCarriers(j)
+	}
+}
+
+// convertRivalDenial keeps little more than the kind of answer. One of the job's denials is honest, but this one may be a liar's.
+func convertRivalDenial(answer *deviceprotocol.Answer) deviceprotocol.Answer {
+	switch answer.Kind {
+	case deviceprotocol.AnswerRefused, deviceprotocol.AnswerLinksFull:
+		return newRefusal(min(answer.RetryAfterMs, overloadRetryAfterMs), "three seats have not logged the request")
+	case deviceprotocol.AnswerGap:
+		return deviceprotocol.Answer{Kind: deviceprotocol.AnswerGap}
+	default:
+		return deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}
 	}
 }

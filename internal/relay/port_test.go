@@ -52,6 +52,7 @@ type workerModel struct {
 	// inputDelay slows the transfers to and from it, and forwardingDelay only the latter.
 	inputDelay, forwardingDelay       time.Duration
 	withholdsVotes, withholdsReceipts bool
+	forgesOutputs                     bool
 }
 
 type timedEvent struct {
@@ -269,6 +270,9 @@ func (p *port) startRun(j *modelJob, id record.WorkerID) {
 	}
 	p.runCounts[id.Owner]++
 	vote := &payload.Vote{Vote: record.Vote{RequestDigest: j.RequestDigest, Worker: id, Output: []byte("output")}, Key: newEndpoint(id).TLSKey}
+	if p.getWorkerModel(id).forgesOutputs {
+		vote.Output = []byte("forged")
+	}
 	p.schedule(runDuration+p.getHopDelay(), func() {
 		if j.acceptedBy[id] && !p.getWorkerModel(id).withholdsVotes {
 			p.relay.HandlePeerMessage(p.now, vote.Key, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: j.RequestDigest, Vote: vote})

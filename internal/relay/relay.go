@@ -165,6 +165,9 @@ func (r *Relay) reviewJob(j *job) {
 			r.startHedges(j)
 			r.feedRuns(j)
 		}
+		if j.ack != nil && j.expectsProof() != (j.proofDueAt != 0) {
+			r.awaitOutcome(j)
+		}
 	}
 	if !j.hasEnded && !j.isSent {
 		r.advanceDevice(j.getDevice())

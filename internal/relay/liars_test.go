@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// The tests of this file stage what the simulator has found (journal/whole-path-simulator.md).
+
+// takeFinalAnswer returns the only final answer among the relay's pending effects.
+func (p *port) takeFinalAnswer() deviceprotocol.Answer {
+	var answers []deviceprotocol.Answer
+	for effect := p.relay.TakeEffect(); effect != nil; effect = p.relay.TakeEffect() {
+		if sent, isAnswer := effect.(AnswerDevice); isAnswer && sent.Answer.Kind.IsFinal() {
+			answers = append(answers, sent.Answer)
+		}
+	}
+	require.Len(p.t, answers, 1)
+	return answers[0]
+}
+
+func TestThirdDenialBringsTheDeviceNothingOfALiar(t *testing.T) {
+	for _, test := range []struct{ last, expected deviceprotocol.Answer }{
+		{
+			deviceprotocol.Answer{Kind: deviceprotocol.AnswerRefused, RetryAfterMs: 1 << 30, Reason: "call this number"},
+			newRefusal(overloadRetryAfterMs, "three seats have not logged the request"),
+		},
+		// The device would take an invalid proof for its relay's fault.
+		{deviceprotocol.Answer{Kind: deviceprotocol.AnswerConflict, Ack: new(record.Ack)}, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}},
+		{deviceprotocol.Answer{Kind: deviceprotocol.AnswerGap, Sequence: 7}, deviceprotocol.Answer{Kind: deviceprotocol.AnswerGap}},
+	} {
+		p := newPort(t, 1)
+		for index := range p.seats {
+			p.seats[index].isSilent = true
+		}
+		p.relay.HandleDisconnect(p.now, 0)
+		j := p.submit("a", 0)
+		p.schedule(10*time.Millisecond, func() {
+			open := p.relay.byDigest[j.RequestDigest]
+			for _, answer := range []deviceprotocol.Answer{{Kind: deviceprotocol.AnswerGap}, {Kind: deviceprotocol.AnswerGap}, test.last} {
+				answer.Tag = open.getTag()
+				seat := slices.IndexFunc(open.seats[:], func(sent subscription) bool { return sent.sentAt != 0 })
+				p.relay.HandleAnswer(p.now, record.Owner(seat), &answer)
+			}
+			require.Equal(t, test.expected, p.takeFinalAnswer())
+		})
+		p.runUntilIdle()
+	}
+}
+
+func TestCarrierCannotHideTheEndOfAJobWithDifferentVotes(t *testing.T) {
+	p := newPort(t, 1)
+	p.getWorker = func(id record.WorkerID) workerModel { return workerModel{forgesOutputs: id.Owner != 0} }
+	j := p.submit("a", 0)
+	// The model's log ends any job with three votes, as the real one does after an extension.
+	p.schedule(2*commitDelay, func() {
+		require.NotNil(t, j.ack)
+		p.seats[0].isSilent = true
+	})
+	latencies := p.runUntilIdle()
+	require.Len(t, latencies, 1)
+	require.Less(t, latencies[0], 300*time.Millisecond)
+}
