@@ -49,3 +49,19 @@ With the seats paused, one gateway accepted 9,000 small MQTT messages in 0.75 s,
 Adding 10,000 devices from a CSV took 9.4 s, and enrolling them 2 s.
 
 mbedTLS 2.28 and 4.1, Java 17, Node.js 20 and Python 3.11 verified the certificate of `gateway init`. Chromium, with its key pinned, submitted a job from another origin. The systemd unit was not run.
+
+## Through relays, with one hash
+
+The SDK hashed each input again, which was 9% of the gateway's CPU at 200 KB. The gateway now passes its digest. These runs had 300 devices and 7 workers, and everything shared three cores of a busy machine.
+
+With inputs of 1 MB, in three alternating runs, a job took the gateway 3.6 to 4.2 ms of CPU instead of 4.5 to 5.0, and the ratio to the SDK was 89 to 97% instead of 84 to 92%.
+One later run for each size, with the SDK's new sender, still misses both targets:
+
+| Input | Ratio in three rounds | Added to the median job, ms |
+|---|---|---|
+| 1 KB | 63 to 72% | 2.1 |
+| 200 KB | 68 to 90% | 3.9 |
+| 1 MB | 70 to 101% | 7.2 |
+| 5 MB | 83 to 84% | 8.4 |
+
+The rest of the profile is flat. At 1 KB, the HTTP server with its handlers takes 28%, the certificate's JSON 12%, the check of the proofs 11% and the database's writes 8%. The gateway and its HTTP clients take that CPU from the port on the same cores.
