@@ -11,7 +11,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [formats](formats.md) | One description for a layout's encoder and decoder, and who builds evidence. |
 | [worker-votes](worker-votes.md) | Votes under delegated keys, and the other changes of the certificate's format. |
 | [revocation](revocation.md) | Revoking a worker or device while its owner's seat is down. |
-| [fallback](fallback.md) | What the seats no longer do for a job, and the budget of a job without a relay. |
+| [fallback](fallback.md) | What the seats no longer do for a job, the budget of a job without a relay, and how a seat confirms and steers its relays' jobs. |
 | [relays](relays.md) | Taking the owner's seat off a job's path. |
 | [device-to-relay](device-to-relay.md) | Flow control without an estimate of the uplink, and telling a stopped relay from a slow link. |
 | [epochs](epochs.md) | Changing keys, members and rules while the log runs. |

@@ -30,3 +30,41 @@ The limits are not tuned: 64 MiB takes 5 s at 100 Mbit/s, a fifth of the deadlin
 
 - The seat no longer names a slow or unreachable worker. Late runs are hedged, and devices leave a relay that fails.
 - A job at a seat takes one more pass through the log.
+
+One bug went with the probes: they starved a pull over a link of 20 KB/s in about one run of five. That test then passed 1,000 times in a row.
+
+## Confirmations
+
+A seat still sent each replica of a relay's job the whole task at the assignment, and the end at once, since it had seen no vote. That is two frames and two wake-ups for each run, on which nothing waits.
+It now sends 45 bytes in place of a task of about 400, with the ends, every 40 ms.
+
+| Question | Choice |
+|---|---|
+| How does the seat know that a worker has the offer? | It does not. A relay can name a worker that it never asked. The worker asks for what it lacks, which delays only that relay's job. |
+| Is the digest enough? | No. The worker may hold an earlier list of replicas, or another relay's offer, and that list decides who may pull the input. |
+| Why 40 ms? | A replica asks its relay for a proof after 250 ms, and a delayed end keeps a hedged run in its slot. |
+
+The gain is below the noise of a whole run. `tallyport-lab run` of the `peak` profile, 400 jobs/s for 15 s, on 4 cores of a machine with a load of over 100 on 32 cores; three alternating runs each:
+
+| Workers | | Whole tasks | Confirmations |
+|---|---|---|---|
+| 35 | Mean seat, µs a job | 763, 723, 757 | 747, 747, 732 |
+| 35 | All workers, ms a job | 3.93, 3.91, 3.86 | 4.00, 3.97, 3.85 |
+| 35 | Added latency, p50 in ms | 68, 87, 69 | 84, 78, 78 |
+| 7 | Mean seat, µs a job | 935, 941, 966 | 922, 939, 932 |
+| 7 | All workers, ms a job | 2.20, 2.34, 2.25 | 2.31, 2.21, 2.25 |
+| 7 | Added latency, p50 in ms | 47, 56, 45 | 59, 50, 54 |
+| 7 | One worker's reader of its seat, % of its profile | 2.8, 2.2, 2.4 | 0.9, 2.0, 0.9 |
+
+The guess that tasks were a large part of a seat's work was wrong at this rate: `Publish` was 0.6% of its profile before the change, and consensus dominates.
+A seat's frames are now bounded by 25 a second for each worker instead of by the commits, which should matter with 34 workers for each seat. That is not measured.
+
+## A seat's policy at its relays
+
+| Option | Why not |
+|---|---|
+| The seat lists no relays if its settings are not the default | Such an owner loses all that relays give. |
+| Each relay calls the external program | It listens on the seat's loopback, without authentication, and expects one call at a time. |
+| Relays run `random` themselves | It ignores refusals and suspects, which the log used to repair. One way for every other policy is less code. |
+
+So a relay asks its seat, tries the proposal first, and lets `load-aware` fill what is missing. On an overloaded machine it passed over a proposed worker for most of a minute, apparently since the log's view marked that one as avoided. The log repairs such a proposal too, so that stays.
