@@ -27,7 +27,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -109,8 +108,8 @@ type Client struct {
 	health   *seatHealth
 	recorder *jobtrace.Recorder
 	shards   []*shard
-	// readers, by seat, carry the unary reads.
-	readers   [record.OwnerCount]devicev1connect.DeviceServiceClient
+	// readers, by seat, return the clients of the unary reads. Each takes 18 KB, and a device that has a relay needs none.
+	readers   [record.OwnerCount]func() serviceClient
 	readSlots [record.OwnerCount]chan struct{}
 	// receivedBytes counts what each seat has sent on its connections for unary calls.
 	receivedBytes [record.OwnerCount]atomic.Int64
@@ -165,7 +164,7 @@ func New(m *manifest.Manifest, options Options) *Client {
 	c.network, c.recorder = measuringNetwork{client: c}, jobtrace.NewRecorder(options.Tracer, 0)
 	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
 	for seat := range record.Owner(record.OwnerCount) {
-		c.readers[seat] = newServiceClient(m.Owners[seat].SeatAddress, c.newTransport(seat))
+		c.readers[seat] = sync.OnceValue(func() serviceClient { return newServiceClient(m.Owners[seat].SeatAddress, c.newTransport(seat)) })
 		c.readSlots[seat] = make(chan struct{}, maxConcurrentReads)
 	}
 	for range options.ConnectionsPerSeat {

@@ -239,7 +239,7 @@ func (p *poll[T]) askUnderNewestEpoch(ctx context.Context, c *Client, seat recor
 	for {
 		known := c.GetManifest()
 		updateTimer := time.AfterFunc(longPollTime+silenceTimeout, func() { c.startUpdate() }) // A silent address may be a former one.
-		value, err := p.ask(ctx, c.readers[seat], isRepeat)
+		value, err := p.ask(ctx, c.readers[seat](), isRepeat)
 		updateTimer.Stop()
 		if isUnknownEpoch(err) {
 			if exchangeError := c.exchangeEpochs(ctx, seat, known); exchangeError != nil {

@@ -51,7 +51,7 @@ func (g *Generator) checkOpenFileLimit(maxOpenFiles uint64) error {
 	deviceCount, connectionCount := 0, 0.0
 	for index := g.Shard; index < len(jobCounts); index += g.ShardCount {
 		deviceCount++
-		connectionCount += 1 + g.estimateWorkerConnections(jobCounts[index])
+		connectionCount += g.estimateConnections(jobCounts[index])
 	}
 	if uint64(connectionCount) > maxOpenFiles {
 		return fmt.Errorf("%d devices with their own clients need about %.0f open files, above the limit of %d; %s",
@@ -60,11 +60,12 @@ func (g *Generator) checkOpenFileLimit(maxOpenFiles uint64) error {
 	return nil
 }
 
-// estimateWorkerConnections returns the number of workers that a device with jobCount jobs in the trace connects to.
-func (g *Generator) estimateWorkerConnections(jobCount int) float64 {
-	workerCount, drawCount := g.countRelays(), g.countDeviceRounds()
-	if g.DirectUpload {
-		workerCount, drawCount = len(g.Layout.ListWorkers()), record.VoteQuorum*(drawCount+jobCount)
+// estimateConnections returns the number of servers that a device with jobCount jobs in the trace connects to. One with a relay
+// needs a second connection only while it moves.
+func (g *Generator) estimateConnections(jobCount int) float64 {
+	if !g.DirectUpload {
+		return 1.5
 	}
-	return float64(workerCount) * (1 - math.Pow(1-1/float64(workerCount), float64(drawCount)))
+	workerCount, drawCount := float64(len(g.Layout.ListWorkers())), record.VoteQuorum*(deviceRoundCount+jobCount)
+	return 1 + workerCount*(1-math.Pow(1-1/workerCount, float64(drawCount)))
 }

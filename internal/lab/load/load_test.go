@@ -89,8 +89,8 @@ func TestSenderWaitsForInputMemory(t *testing.T) {
 func TestShardMustFitTheOpenFileLimit(t *testing.T) {
 	g := createGenerator(t, "port", Options{})
 	deviceCount := uint64(len(g.Trace.Devices))
-	require.NoError(t, g.checkOpenFileLimit(3*deviceCount))
-	require.ErrorContains(t, g.checkOpenFileLimit(2*deviceCount), "open files")
+	require.NoError(t, g.checkOpenFileLimit(2*deviceCount))
+	require.ErrorContains(t, g.checkOpenFileLimit(deviceCount), "open files")
 	require.NoError(t, createGenerator(t, "peak", Options{}).checkOpenFileLimit(1))
 }
 

@@ -23,9 +23,8 @@ const (
 	// warmUpJobsPerWorkerPair makes the warm-up outlast the workers' connecting to each other.
 	warmUpJobsPerWorkerPair = 2
 	minWarmUpJobCount       = 10 * record.OwnerCount
-	// The seat chooses each job's relay, so a device needs more jobs than its owner has workers to meet most of them.
-	deviceRoundsPerRelay = 2
-	maxDeviceRounds      = 10
+	// deviceRoundCount gives each device one input of each kind.
+	deviceRoundCount = 2
 	// All shards together have maxWarmUpConcurrency jobs open, but each may have minShardConcurrency.
 	maxWarmUpConcurrency = 256
 	minShardConcurrency  = 16
@@ -110,14 +109,7 @@ func (g *Generator) planWarmUpRounds() [][]*client.Device {
 		ownDevices[owner] = append(ownDevices[owner], g.devices[index])
 		maxDeviceCount = max(maxDeviceCount, len(ownDevices[owner]))
 	}
-	return append(rounds, slices.Repeat([][]*client.Device{planRound(maxDeviceCount)}, g.countDeviceRounds())...)
-}
-
-// countRelays returns the number of workers of one owner.
-func (g *Generator) countRelays() int { return max(1, len(g.Layout.ListWorkers())/record.OwnerCount) }
-
-func (g *Generator) countDeviceRounds() int {
-	return min(deviceRoundsPerRelay*g.countRelays(), maxDeviceRounds)
+	return append(rounds, slices.Repeat([][]*client.Device{planRound(maxDeviceCount)}, deviceRoundCount)...)
 }
 
 // runRound stops only between two turns of all owners.
