@@ -179,7 +179,7 @@ func (c *Client) FetchAmendments(ctx context.Context, job Job) error {
 		}
 		_, err = job.buildRequest(c.GetManifest(), record.DeviceID{})
 		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: fmt.Sprintf("%v; an amendment may allow that, but only %d seats answered", err, answerCount), cause: ErrInconclusive}
-	} else if job.KernelVersion != 0 || !selected.IsUserKernel() {
+	} else if job.KernelVersion != 0 || !selected.IsUserKernel() || c.isEpochCurrent() {
 		return nil
 	}
 	ctx, cancel := withHalfTimeout(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -109,7 +110,7 @@ func (c *Client) dialSeat(ctx context.Context, seat record.Owner, protocol strin
 		m := c.GetManifest()
 		dialContext, cancel := context.WithCancel(ctx)
 		watchSeatAddress(dialContext, m, seat, cancel)
-		stream, err := transport.Dial(dialContext, c.network, m.Owners[seat].SeatAddress, protocol, nil, m.Owners[seat].SeatTLSKey)
+		stream, err := c.dialOwner(dialContext, &m.Owners[seat], protocol)
 		hasMoved := dialContext.Err() != nil && ctx.Err() == nil
 		if cancel(); err != nil && hasMoved {
 			continue
@@ -119,6 +120,13 @@ func (c *Client) dialSeat(ctx context.Context, seat record.Owner, protocol strin
 			return stream, err
 		}
 	}
+}
+
+func (c *Client) dialOwner(ctx context.Context, owner *manifest.Owner, protocol string) (*transport.Conn, error) {
+	if protocol == relayprotocol.DiscoveryProtocol {
+		return transport.DialForPublicData(ctx, c.network, owner.SeatAddress, protocol, owner.SeatTLSKey)
+	}
+	return transport.Dial(ctx, c.network, owner.SeatAddress, protocol, nil, owner.SeatTLSKey)
 }
 
 // newSeatTLSConfig is dialSeat's counterpart for HTTP.

@@ -78,6 +78,12 @@ func (d *recordingDialer) Dial(ctx context.Context, address string) (net.Conn, e
 	return d.Dialer.Dial(ctx, address)
 }
 
+func (d *recordingDialer) listAddresses() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.addresses)
+}
+
 // listDialsOfProcess runs one job in a new process of directory.
 func (f *fixture) listDialsOfProcess(directory string) []string {
 	dialer := &recordingDialer{Dialer: f.Network}
@@ -86,9 +92,7 @@ func (f *fixture) listDialsOfProcess(directory string) []string {
 	require.NoError(f.t, err)
 	f.runJob(device, f.newJobOfSize(200_000))
 	process.Close()
-	dialer.mutex.Lock()
-	defer dialer.mutex.Unlock()
-	return dialer.addresses
+	return dialer.listAddresses()
 }
 
 func TestNewDeviceAsksOneSeatAndKeepsNoConnectionToIt(t *testing.T) {
@@ -97,7 +101,7 @@ func TestNewDeviceAsksOneSeatAndKeepsNoConnectionToIt(t *testing.T) {
 		own := f.newClientOf(f.Manifest, dialer)
 		device := f.newDevice(own, 0, "camera")
 		f.finishLoad(f.startSizedLoad(repeatSizes(5, 1000, 200_000), time.Minute, device))
-		require.Equal(t, []string{f.Seats[0].Address, f.findBusiestRelay().Endpoint.Address}, dialer.addresses)
+		require.Equal(t, []string{f.Seats[0].Address, f.findBusiestRelay().Endpoint.Address}, dialer.listAddresses())
 		require.Equal(t, client.Stats{Submissions: 10, Acks: 10, RelayedAcks: 10, Uploads: 10}, own.GetStats())
 		seatStats := f.Seats[0].Server.GetStats()
 		require.Zero(t, seatStats.AnonymousCount+seatStats.AuthenticatedCount)
@@ -105,7 +109,7 @@ func TestNewDeviceAsksOneSeatAndKeepsNoConnectionToIt(t *testing.T) {
 		time.Sleep(4 * time.Minute)
 		require.Zero(t, f.findBusiestRelay().OpenChannelCount.Load())
 		f.runJob(device, f.newJob())
-		require.Len(t, dialer.addresses, 3)
+		require.Len(t, dialer.listAddresses(), 3)
 	})
 }
 
@@ -166,7 +170,7 @@ func TestOnlyThreeOtherSeatsCanNameARelay(t *testing.T) {
 				dialer := &recordingDialer{Dialer: f.Network}
 				own := f.newClientOf(f.Manifest, dialer)
 				require.Less(t, f.finishLoad(f.startLoad([]*client.Device{f.newDevice(own, 0, "camera")}, 1, 0))[0], 350*time.Millisecond)
-				require.NotContains(t, dialer.addresses, impostor.Address)
+				require.NotContains(t, dialer.listAddresses(), impostor.Address)
 				require.EqualValues(t, 1, own.GetStats().RelayedAcks)
 			})
 		})
@@ -250,6 +254,17 @@ func TestRefusedRequestsReturnToTheRelayInOrder(t *testing.T) {
 		f.setRelayFaults(relayFaults{})
 		require.Less(t, slices.Max(f.finishLoad(jobs)), 22*time.Second)
 		f.requireNoSeatSubmissions()
+	})
+}
+
+// A revoked worker that still runs refuses every job, and lists the siblings that it last knew.
+func TestRefusingRelaysAreLeftOnceTheSeatsNoLongerListThem(t *testing.T) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(1)
+		f.runJob(devices[0], f.newJob())
+		f.setRelayFaults(relayFaults{RetryAfterMs: 50})
+		f.Seats[0].SetFaults(faults{StatedRelays: []record.Endpoint{}})
+		require.Less(t, f.finishLoad(f.startLoad(devices, 1, 0))[0], 16*time.Second)
 	})
 }
 

@@ -159,6 +159,32 @@ func (p *relayPool) reportArrivals() {
 	}
 }
 
+// isEpochCurrent reports whether the client has open connections to relays, and knows the epoch of each. A relay announces every amendment.
+// It takes the shards' mutexes.
+func (c *Client) isEpochCurrent() (isStated bool) {
+	var newest uint32
+	for _, s := range c.shards {
+		s.mutex.Lock()
+		for _, pool := range s.relayPools {
+			for _, link := range pool.listLinks() {
+				if l, isDialed := link.Value.(*relayLink); isDialed && l.statedEpoch != nil {
+					isStated, newest = true, max(newest, *l.statedEpoch)
+				}
+			}
+		}
+		s.mutex.Unlock()
+	}
+	return isStated && newest <= c.GetManifest().Epoch
+}
+
+// listLinks accepts a nil pool.
+func (p *relayPool) listLinks() []*sender.Link {
+	if p == nil {
+		return nil
+	}
+	return p.ListLinks()
+}
+
 // discoverRelays takes the mutex.
 func (p *relayPool) discoverRelays() {
 	relays, err := p.shard.client.fetchRelays(p.owner)

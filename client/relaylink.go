@@ -27,6 +27,8 @@ type relayLink struct {
 	// isHandling is true while the receiving goroutine verifies a frame. readCount is that of the last takeArrival.
 	isHandling bool
 	readCount  uint64
+	// statedEpoch is nil before the greeting. Only the receiving goroutine changes it.
+	statedEpoch *uint32
 }
 
 // relayMessage is a relayprotocol.DeviceMessage before it is signed.
@@ -191,9 +193,11 @@ func (l *relayLink) handleNotice(body []byte) error {
 	if err := codec.Decode(body, &notice); err != nil {
 		return fmt.Errorf("%w: notice: %w", ErrInvalidProof, err)
 	}
-	isBehind := notice.Epoch > c.GetManifest().Epoch
 	l.applyFrame(func() {
 		now := s.getSenderTime()
+		if l.statedEpoch = &notice.Epoch; notice.Epoch > c.GetManifest().Epoch && l.link.HasJobs() {
+			c.startUpdate()
+		}
 		switch l.pool.reportArrivals(); notice.Kind {
 		case relayprotocol.NoticeGreeting:
 			l.pool.SetRelays(c.filterRelays(l.pool.owner, notice.Siblings))
@@ -206,13 +210,8 @@ func (l *relayLink) handleNotice(body []byte) error {
 				l.pool.HandleUnavailable(now, j)
 			}
 		}
-		l.isHandling = isBehind
 	})
-	if !isBehind {
-		return nil
-	}
-	defer l.applyFrame(func() {})
-	return c.fetchEpoch(notice.Epoch)
+	return nil
 }
 
 func (l *relayLink) handleAnswers(body []byte) error {
@@ -220,6 +219,9 @@ func (l *relayLink) handleAnswers(body []byte) error {
 	var answers deviceprotocol.AnswerBatch
 	if err := codec.Decode(body, &answers); err != nil {
 		return fmt.Errorf("%w: answer batch: %w", ErrInvalidProof, err)
+	}
+	if l.statedEpoch == nil {
+		return fmt.Errorf("%w: the relay answers before its greeting", ErrInvalidProof)
 	}
 	subjects := make([]subject, len(answers))
 	s.mutex.Lock()
@@ -232,7 +234,7 @@ func (l *relayLink) handleAnswers(body []byte) error {
 	s.mutex.Unlock()
 	for index := range answers {
 		if checkpoint := answers[index].GetCheckpoint(); checkpoint != nil {
-			if err := c.fetchEpoch(checkpoint.Epoch); err != nil {
+			if err := c.fetchEpoch(max(checkpoint.Epoch, *l.statedEpoch)); err != nil {
 				return err
 			}
 		}

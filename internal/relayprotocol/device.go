@@ -51,7 +51,7 @@ const (
 	NoticeGreeting NoticeKind = iota + 1
 	// NoticePong answers a DevicePing.
 	NoticePong
-	// NoticeEpoch precedes the answers to the first request after an amendment.
+	// NoticeEpoch follows each amendment.
 	NoticeEpoch
 	// NoticeUnavailable says that the relay takes no new request, such as that with Tag.
 	NoticeUnavailable

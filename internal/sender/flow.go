@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -36,6 +37,8 @@ const (
 	maxRetryAfter = 3 * time.Second
 	// refusalTimeout is how long a device stays at a relay that only refuses it.
 	refusalTimeout = 5 * time.Second
+	// From minStaleRefusals in a row, each power of two asks the seats whether these are still the owner's relays.
+	minStaleRefusals = 16
 )
 
 func (j *Job) isStream() bool { return j.InputBytes > MaxInlineBytes }
@@ -264,11 +267,16 @@ func (s *Sender) HandleRefusal(now time.Duration, j *Job, retryAfter time.Durati
 	// The next upload waits for the relay, which may have kept the input, or may refuse again.
 	d.window, d.refusalCount, j.PartlyUploadedTo = 1, d.refusalCount+1, l.Relay
 	s.timers.schedule(&d.retryTimer, now+s.addJitter(delay))
+	if s.failureCount, s.isOnTrial = 0, false; d.refusalCount >= minStaleRefusals && bits.OnesCount(uint(d.refusalCount)) == 1 {
+		s.startDiscovery()
+	}
 }
 
 // handleTimer ends the wait for a retry-after.
 func (d *Device) handleTimer(s *Sender) {
-	if d.refusalCount > 0 && s.now-d.refusedSince >= refusalTimeout && d.link != nil && d.nextLink == nil {
+	if s.isBypassed {
+		s.useSeats(d)
+	} else if d.refusalCount > 0 && s.now-d.refusedSince >= refusalTimeout && d.link != nil && d.nextLink == nil {
 		if relay, isFound := s.chooseRelay(d.link.Relay); isFound {
 			d.refusedSince = s.now
 			s.startMove(d, relay)

@@ -6,7 +6,7 @@
 // Invariants:
 //   - A device's requests without an ack are on one link, in order.
 //   - A request is sent only once its link has taken the earlier inputs. So TCP paces a device, and no rate is estimated.
-//   - A refusal never sends a device to the seats.
+//   - Refusals send no device to the seats while those list its relays.
 //   - Silence fails a relay only once another server has answered a later question, so a slow or broken uplink fails none.
 //   - An idle device has no timer but that which closes its link.
 package sender

@@ -39,10 +39,19 @@ func Dial(ctx context.Context, network Network, address, protocol string, ownKey
 // DialUnpinned is an anonymous Dial that accepts any server. It is only for data that carries its own proof.
 func DialUnpinned(ctx context.Context, network Network, address, protocol string) (*Conn, error) {
 	config := newTLSConfig(nil)
-	config.InsecureSkipVerify = true
-	config.CurvePreferences = []tls.CurveID{tls.X25519} // The data is public, and a hybrid key share adds 1.2 KB for each seat.
+	config.InsecureSkipVerify, config.CurvePreferences = true, publicDataCurves
 	return dialWithConfig(ctx, network, address, protocol, config)
 }
+
+// DialForPublicData is an anonymous Dial with a cheaper key exchange, which does not resist a quantum computer.
+func DialForPublicData(ctx context.Context, network Network, address, protocol string, peerKey record.PublicKey) (*Conn, error) {
+	config := NewClientTLSConfig(nil, peerKey)
+	config.CurvePreferences = publicDataCurves
+	return dialWithConfig(ctx, network, address, protocol, config)
+}
+
+// publicDataCurves omits the hybrid key share, which adds 1.2 KB in each direction.
+var publicDataCurves = []tls.CurveID{tls.X25519}
 
 func dialWithConfig(ctx context.Context, network Network, address, protocol string, config *tls.Config) (*Conn, error) {
 	socket, err := Connect(ctx, network, address)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"context"
+
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"

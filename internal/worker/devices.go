@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -19,24 +20,42 @@ import (
 type deviceChannel struct {
 	worker  *worker
 	channel *upload.Channel
-	// authorizedKeys have signed for this relay. Only the channel's goroutine uses them, and statedEpoch.
+	// authorizedKeys have signed for this relay. Only the channel's goroutine uses them.
 	authorizedKeys map[record.PublicKey]bool
-	statedEpoch    uint32
 }
 
 func (w *worker) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
 	w.mutex.Lock()
-	siblings := w.relay.Directory.ListSiblings()
-	w.mutex.Unlock()
-	d := &deviceChannel{worker: w, channel: channel, authorizedKeys: map[record.PublicKey]bool{}}
+	defer w.mutex.Unlock()
+	d, siblings := &deviceChannel{worker: w, channel: channel, authorizedKeys: map[record.PublicKey]bool{}}, w.relay.Directory.ListSiblings()
+	if w.channels == nil {
+		w.channels = map[*deviceChannel]struct{}{}
+	}
+	w.channels[d] = struct{}{}
 	ownIndex := slices.IndexFunc(siblings, func(sibling record.Endpoint) bool { return sibling.TLSKey == w.publicKey })
 	d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeGreeting, Siblings: relayprotocol.SelectRelays(siblings, uint32(max(ownIndex, 0)))})
 	return d
 }
 
+// announceEpochs tells the connected devices of each amendment, until ctx ends.
+func (w *worker) announceEpochs(ctx context.Context) {
+	for known := w.config.Manifest.GetLatest(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-known.Superseded():
+		}
+		known = w.config.Manifest.GetLatest()
+		w.mutex.Lock()
+		for d := range w.channels {
+			d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
+		}
+		w.mutex.Unlock()
+	}
+}
+
 func (d *deviceChannel) sendNotice(notice relayprotocol.Notice) {
-	d.statedEpoch = d.worker.config.Manifest.GetLatest().Epoch
-	notice.Epoch = d.statedEpoch
+	notice.Epoch = d.worker.config.Manifest.GetLatest().Epoch
 	d.channel.SendNotice(codec.Append(nil, &notice))
 }
 
@@ -47,9 +66,6 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 		return err
 	}
 	w := d.worker
-	if w.config.Manifest.GetLatest().Epoch != d.statedEpoch {
-		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
-	}
 	submission := relay.Submission{SignedRequest: message.Request, Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}}
 	submission.IsAcked = message.Kind == relayprotocol.DeviceResubmit
 	hasRequest := message.Kind == relayprotocol.DeviceSubmit || submission.IsAcked
@@ -128,7 +144,7 @@ func (d *deviceChannel) HandleClose(error) {
 	w := d.worker
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(d.authorizedKeys) > 0 {
+	if delete(w.channels, d); len(d.authorizedKeys) > 0 {
 		w.relay.Disconnect(w.getRelayTime(), d.channel)
 		w.performRelayEffectsLocked()
 	}

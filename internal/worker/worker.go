@@ -146,6 +146,7 @@ type worker struct {
 	fleets [record.OwnerCount]cachedFleet
 
 	relay        *relay.Relay
+	channels     map[*deviceChannel]struct{}
 	replica      *relay.Replica
 	carriers     [record.OwnerCount]carrierLink
 	fleetSources fleetSources
@@ -185,7 +186,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.followFleets, w.maintainCarriers} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.announceEpochs, w.followFleets, w.maintainCarriers} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil

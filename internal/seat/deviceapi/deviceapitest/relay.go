@@ -22,6 +22,8 @@ type RelayFaults struct {
 	RetryAfterMs uint32
 	// IsUnavailable sends every device elsewhere. HoldsRequests logs nothing. DropsInputs logs requests, and gives no replica their inputs.
 	IsUnavailable, HoldsRequests, DropsInputs bool
+	// StatedEpoch is the newest epoch that the relay claims to know.
+	StatedEpoch uint32
 	// MoveTo, if set, is the advice that follows each request.
 	MoveTo *record.Endpoint
 	// RewriteAnswer edits a copy of each proof.
@@ -38,8 +40,9 @@ type Relay struct {
 
 	mutex sync.Mutex
 	// The rest is guarded by mutex. jobs holds the open ones, by age.
-	faults RelayFaults
-	jobs   []*relayedJob
+	faults   RelayFaults
+	jobs     []*relayedJob
+	channels []relayChannel
 }
 
 type relayedJob struct {
@@ -81,7 +84,14 @@ func (c *Consortium) listRelayEndpoints(owner record.Owner) (endpoints []record.
 }
 
 // SetFaults replaces the relay's faults.
-func (r *Relay) SetFaults(faults RelayFaults) { r.applyChange(func() { r.faults = faults }) }
+func (r *Relay) SetFaults(faults RelayFaults) {
+	r.applyChange(func() {
+		r.faults = faults
+		for _, c := range r.channels {
+			c.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
+		}
+	})
+}
 
 // applyChange runs change under the lock, and then takes every step that is due.
 func (r *Relay) applyChange(change func()) {
@@ -163,13 +173,16 @@ func (r *Relay) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
 	r.ChannelCount.Add(1)
 	r.OpenChannelCount.Add(1)
 	channel.Authenticate(r.Endpoint.Worker.Owner)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	c := relayChannel{r, channel}
+	r.channels = append(r.channels, c)
 	c.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeGreeting, Siblings: r.consortium.listRelayEndpoints(r.Endpoint.Worker.Owner)})
 	return c
 }
 
 func (c relayChannel) sendNotice(notice relayprotocol.Notice) {
-	notice.Epoch = c.relay.consortium.Manifest.GetLatest().Epoch
+	notice.Epoch = c.relay.faults.StatedEpoch
 	c.channel.SendNotice(codec.Append(nil, &notice))
 }
 
