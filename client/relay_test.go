@@ -371,6 +371,7 @@ func TestInterruptedUploadResumesAtItsRelay(t *testing.T) {
 	}
 	for name, interrupt := range map[string]func(*fixture){
 		"reset":        func(f *fixture) { setOutage(f, deviceapitest.Link{Down: true}) },
+		"short outage": func(f *fixture) { setOutage(f, deviceapitest.Link{Down: true}); time.Sleep(time.Millisecond) },
 		"new address":  func(f *fixture) { f.Network.SilenceConnections(f.findBusiestRelay().Endpoint.Address) },
 		"long outage":  func(f *fixture) { setOutage(f, deviceapitest.Link{Down: true}); time.Sleep(20 * time.Second) },
 		"long silence": func(f *fixture) { setOutage(f, deviceapitest.Link{Paused: true}); time.Sleep(20 * time.Second) },

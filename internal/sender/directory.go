@@ -109,7 +109,7 @@ func (s *Sender) assignLink(d *Device) bool {
 		return false
 	}
 	relay, isFound := s.chooseRelay(record.Endpoint{})
-	if !isFound || s.failureCount >= maxFailedRelays {
+	if !isFound || d.awaitsRelays || s.failureCount >= maxFailedRelays || s.awaitsPrefixRelay(d) {
 		if len(d.unacked) > 0 && !d.awaitsRelays {
 			d.awaitsRelays, s.waiting = true, append(s.waiting, d)
 			s.startDiscovery()
@@ -128,6 +128,18 @@ func (s *Sender) assignLink(d *Device) bool {
 	s.preferred = record.Endpoint{}
 	s.setLink(d, s.getLink(relay))
 	return true
+}
+
+// awaitsPrefixRelay is true once after a relay with much of d's oldest input has failed. A discovery then shows that the uplink works,
+// and that relay gets another try.
+func (s *Sender) awaitsPrefixRelay(d *Device) bool {
+	if len(d.unacked) == 0 {
+		return false
+	}
+	j := d.unacked[0]
+	isAwaited := j.hasLongPrefix() && !j.hasAwaitedRelay && !s.isUsable(j.PartlyUploadedTo)
+	j.hasAwaitedRelay = j.hasAwaitedRelay || isAwaited
+	return isAwaited
 }
 
 func (s *Sender) startDiscovery() {
@@ -154,9 +166,11 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 		s.timers.schedule(&s.discoveryTimer, now+s.addJitter(s.discoveryDelay))
 		return
 	}
-	s.relays, s.discoveryDelay = relays, 0
+	if s.relays, s.discoveryDelay = relays, 0; s.roundTrip.base == 0 {
+		s.roundTrip.addSample(now, (now-askedAt)/dialRoundTrips)
+	}
 	wasBypassed := s.isBypassed
-	hasFailed := s.isOnTrial && (s.failureCount > 0 || slices.ContainsFunc(s.links, func(l *Link) bool { return l.suspectedAt != 0 && l.suspectedAt <= askedAt }))
+	hasFailed := s.isOnTrial && (s.failureCount > 0 || slices.ContainsFunc(s.links, func(l *Link) bool { return s.isOutrun(l, askedAt) }))
 	s.forgiveRelays()
 	if s.failureCount, s.isOnTrial = 0, true; len(relays) == 0 || hasFailed || wasBypassed {
 		s.startBypass()

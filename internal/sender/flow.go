@@ -191,7 +191,7 @@ func (s *Sender) HandleProgress(now time.Duration, j *Job, confirmedBytes int) (
 	if l == nil || j.deliveredAt != 0 || confirmedBytes <= j.confirmedBytes && confirmedBytes < j.InputBytes {
 		return false
 	}
-	s.now, j.confirmedBytes = now, confirmedBytes
+	s.now, j.confirmedBytes, j.hasAwaitedRelay = now, confirmedBytes, false
 	j.PartlyUploadedTo, j.uploadDuration = l.Relay, max(j.uploadDuration, now-j.sentAt)
 	if s.recordProgress(l); confirmedBytes >= j.InputBytes {
 		j.deliveredAt = now

@@ -17,6 +17,8 @@ const (
 	// silenceMargin, plus two round trips, is how overdue a job is before a ping, and again how long that ping may take.
 	silenceMargin    = 60 * time.Millisecond
 	maxProbeInterval = time.Second
+	// silenceFactor allows for a suspect whose frames are larger than the answer of the other server.
+	silenceFactor = 4
 	// dialRoundTrips lie between a dial and the greeting.
 	dialRoundTrips = 3
 	// maxSilenceTimeout bounds the doubling between two tests of a suspect, and the allowance for a long upload.
@@ -128,10 +130,12 @@ func (s *Sender) reviewSilence(l *Link) {
 	}
 }
 
-// hasPartialUpload reports whether the relay has the prefix of an input that took long to send.
+// hasLongPrefix reports whether a relay has a part of the input that took long to send.
+func (j *Job) hasLongPrefix() bool { return j.deliveredAt == 0 && j.uploadDuration >= maxProbeInterval }
+
 func (l *Link) hasPartialUpload() bool {
 	for _, j := range l.jobs {
-		if j.PartlyUploadedTo == l.Relay && j.deliveredAt == 0 && j.uploadDuration >= maxProbeInterval {
+		if j.PartlyUploadedTo == l.Relay && j.hasLongPrefix() {
 			return true
 		}
 	}
@@ -173,11 +177,16 @@ func (s *Sender) HandlePong(now time.Duration, l *Link) {
 	s.scheduleIdleTimeout(l)
 }
 
-// failSuspects closes the links that were suspects when a question was asked, which witness or a seat has now answered.
+// isOutrun reports whether l was a suspect when a question was asked that has its answer now, and has been silent for much longer than that took.
+func (s *Sender) isOutrun(l *Link, askedAt time.Duration) bool {
+	return !l.isClosed && len(l.jobs) > 0 && l.suspectedAt != 0 && l.suspectedAt <= askedAt && s.now-l.awaitedSince >= silenceFactor*(s.now-askedAt)
+}
+
+// failSuspects closes the links that witness, or for nil a seat, has outrun.
 // It lengthens the timeouts, so that devices do not chase each other through relays that are all overloaded.
 func (s *Sender) failSuspects(askedAt time.Duration, witness *Link) {
 	for _, l := range slices.Clone(s.links) {
-		if l.isClosed || l.suspectedAt == 0 || l.suspectedAt > askedAt || len(l.jobs) == 0 {
+		if !s.isOutrun(l, askedAt) {
 			continue
 		}
 		isReconnected := witness != nil && witness.Relay == l.Relay

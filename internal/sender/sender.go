@@ -85,6 +85,8 @@ type Job struct {
 	sentAt, deliveredAt time.Duration
 	// uploadDuration is the longest time from a SendInput to its progress.
 	uploadDuration time.Duration
+	// hasAwaitedRelay is set by awaitsPrefixRelay, and cleared by progress.
+	hasAwaitedRelay bool
 	// dueAt is when the ack is due but for the round trip, and then the outcome.
 	dueAt time.Duration
 	timer timer

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"context"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -37,20 +36,12 @@ func (w *worker) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
 	return d
 }
 
-// announceEpochs tells the connected devices of each amendment, until ctx ends.
-func (w *worker) announceEpochs(ctx context.Context) {
-	for known := w.config.Manifest.GetLatest(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-known.Superseded():
-		}
-		known = w.config.Manifest.GetLatest()
-		w.mutex.Lock()
-		for d := range w.channels {
-			d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
-		}
-		w.mutex.Unlock()
+// announceEpoch tells the connected devices of an amendment.
+func (w *worker) announceEpoch() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for d := range w.channels {
+		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
 	}
 }
 

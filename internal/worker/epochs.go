@@ -35,10 +35,13 @@ func (w *worker) followEpochs(ctx context.Context) {
 		case <-w.epochRequests:
 		}
 		var group sync.WaitGroup
+		known := w.config.Manifest.GetLatest()
 		// The manifest lacks a private seat_address, and the other seats may be unreachable from here.
 		group.Go(func() { _, _ = proofs.ExchangeProofs(ctx, w.config.GetSeatAddress()) })
 		proofs.PollSeats(ctx)
-		group.Wait()
+		if group.Wait(); w.config.Manifest.GetLatest() != known {
+			w.announceEpoch()
+		}
 	}
 }
 
