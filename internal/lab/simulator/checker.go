@@ -31,7 +31,7 @@ const (
 	ConcernDistinctOwners Concern = "three distinct owners"
 	// ConcernLogClock: the log clock never goes back, and never runs ahead of real time.
 	ConcernLogClock Concern = "log clock"
-	// ConcernProgress: after the faults end, every honest seat catches up and every job is certified.
+	// ConcernProgress: after the faults end, every honest seat catches up and every honest device has its jobs' ends.
 	ConcernProgress Concern = "progress"
 	// ConcernPayload: each delivered block has the payload that its header names.
 	ConcernPayload Concern = "delivered payload"
@@ -41,6 +41,22 @@ const (
 	ConcernStorage Concern = "bounded storage"
 	// ConcernRetiredKey: no block under a retired key is valid. Other concerns cover its votes and checkpoints.
 	ConcernRetiredKey Concern = "retired key"
+	// ConcernDeviceView: each ack and outcome that a device accepts is the log's, and honest parties send only valid proofs.
+	ConcernDeviceView Concern = "device's view"
+	// ConcernDeadline: a device has a job's outcome within 30 s of its ack, not counting outages.
+	ConcernDeadline Concern = "outcome within 30 s"
+	// ConcernSilence: a relay ends no job of a connected device without a final answer.
+	ConcernSilence Concern = "refusal, not silence"
+	// ConcernJobFailure: no honest owner's job fails while its device or a copy of its input is alive.
+	ConcernJobFailure Concern = "no honest job fails"
+	// ConcernUnloggedWork: the slot time that an owner gets from a worker outside the log stays within its credit.
+	ConcernUnloggedWork Concern = "no unlogged work"
+	// ConcernStanding: no honest owner is penalized or charged with junk, and no carrier rejects an honest relay.
+	ConcernStanding Concern = "honest standing"
+	// ConcernService: without faults but liars and one dead seat, relays serve every honest owner promptly, and its workers are used.
+	ConcernService Concern = "service"
+	// ConcernLeak: once the load has ended, no party keeps anything of a job.
+	ConcernLeak Concern = "bounded state"
 	// ConcernPanic: nothing panics.
 	ConcernPanic Concern = "panic"
 )
@@ -76,6 +92,7 @@ type checker struct {
 	// syncingSeats lists, by height, the honest seats that have synced their ledgers at that height.
 	syncingSeats map[uint64][]record.Owner
 	jobs         jobChecker
+	pathChecker
 }
 
 func newChecker(s *simulation) *checker {
@@ -84,7 +101,7 @@ func newChecker(s *simulation) *checker {
 		sentBlocks: map[signingSlot]record.Digest{}, sentCheckpoints: map[signingSlot]record.Checkpoint{},
 		computedCheckpoints: map[uint64]record.Checkpoint{}, finalCheckpoints: map[uint64]record.Checkpoint{}, syncingSeats: map[uint64][]record.Owner{},
 	}
-	c.jobs = newJobChecker(c)
+	c.jobs, c.copies = newJobChecker(c), map[record.Digest][]*worker{}
 	return c
 }
 

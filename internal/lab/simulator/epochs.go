@@ -107,7 +107,7 @@ func (t *seat) enterEpoch(first snapshot) {
 		t.confirmEpoch(new(t.core.GetStatus()))
 		t.disk.appendCheckpoint(first.checkpoint)
 		t.disk.snapshot = first
-		t.stop()
+		t.stop(false)
 		if t.isHonest() {
 			s.network.disconnectNode(t.node)
 		}

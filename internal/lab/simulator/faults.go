@@ -17,6 +17,9 @@ type faultInjector struct {
 	// diskFaultRounds holds, for a node whose disk was replaced, the highest round that it had signed, plus 1.
 	diskFaultRounds [maxNodes]uint64
 	isStale         [maxNodes]bool
+	// recoveryTime is when the last of the pathFaults ends.
+	recoveryTime    time.Duration
+	deadWorkerCount int
 }
 
 // fault changes the simulation, and reports whether it took effect.
@@ -40,6 +43,17 @@ var allFaults = []fault{
 	{"WallClockSteps", (*faultInjector).stepWallClock},
 	{"BehaviorChanges", (*faultInjector).changeBehaviors},
 	{"Restrictions", (*faultInjector).restrictAuthor},
+}
+
+// injectFault draws one of faults, if there are any.
+func (f *faultInjector) injectFault(faults []fault) {
+	if len(faults) > 0 {
+		if next := drawElement(f.simulation, faults...); next.inject(f) {
+			f.counters[next.name]++
+			f.trace("fault: %s", next.name)
+		}
+	}
+	f.takeBackup()
 }
 
 func (f *faultInjector) drawRunningNode() *node {

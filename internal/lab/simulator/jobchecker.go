@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -18,38 +18,78 @@ type voteLocation struct {
 type jobChecker struct {
 	checker *checker
 	// chains holds the digests of each device's assigned requests.
-	chains   map[record.DeviceID][]record.Digest
-	outcomes map[record.JobID]*record.Outcome
-	votes    map[voteLocation]bool
+	chains map[record.DeviceID][]record.Digest
+	votes  map[voteLocation]*record.CountedVote
+	// These three hold the same jobs.
+	logged         map[record.JobID]*loggedJob
+	loggedByDigest map[record.Digest]*loggedJob
+	loggedInOrder  []*loggedJob
+}
+
+// loggedJob is what the final entries hold of one job.
+type loggedJob struct {
+	digest record.Digest
+	// proofs are the answers with its ack, its extensions and its outcome, in the order of the log.
+	proofs []deviceprotocol.Answer
+	// workers lists the replicas that those name.
+	workers []record.Endpoint
+	outcome *record.Outcome
+}
+
+func (l *loggedJob) getAssignment() *record.Assignment { return l.proofs[0].Ack.Record }
+
+func (l *loggedJob) hasReplica(key record.PublicKey) bool {
+	return l != nil && slices.ContainsFunc(l.workers, func(replica record.Endpoint) bool { return replica.TLSKey == key })
 }
 
 func newJobChecker(c *checker) jobChecker {
-	return jobChecker{checker: c, chains: map[record.DeviceID][]record.Digest{}, outcomes: map[record.JobID]*record.Outcome{}, votes: map[voteLocation]bool{}}
-}
-
-func (j *jobChecker) getHeadSequence(device record.DeviceID) uint64 {
-	return uint64(len(j.chains[device]))
+	return jobChecker{
+		checker: c, chains: map[record.DeviceID][]record.Digest{}, votes: map[voteLocation]*record.CountedVote{},
+		logged: map[record.JobID]*loggedJob{}, loggedByDigest: map[record.Digest]*loggedJob{},
+	}
 }
 
 func (j *jobChecker) observeEntry(entry *record.LedgerEntry) {
 	s := j.checker.simulation
-	for _, item := range entry.Records {
+	id := s.consortium.Manifest.ID()
+	for index, item := range entry.Records {
 		switch item := item.(type) {
 		case *record.Assignment:
 			j.checkDeviceOrder(&item.Request)
+			j.addJob(&record.Ack{Record: item, Inclusion: entry.ProveRecord(id, index)})
+		case *record.Extension:
+			s.counters["Extensions"]++
+			logged, proof := j.logged[item.JobID], &record.Proven[*record.Extension]{Record: item, Inclusion: entry.ProveRecord(id, index)}
+			s.trace("logged: extension(%x, reason %d) %v", item.RequestDigest[:4], item.Reason, listWorkers(item.Replicas))
+			logged.workers = append(logged.workers, item.Replicas...)
+			logged.proofs = append(logged.proofs, deviceprotocol.Answer{Kind: deviceprotocol.AnswerExtension, Extension: proof})
 		case *record.CountedVote:
-			if certificate.NewVerifier(s.consortium.Manifest).VerifyCountedVote(entry.Checkpoint.Epoch, item) == nil {
-				j.votes[voteLocation{record.VoteReference{Worker: item.Worker, Height: entry.Checkpoint.Height}, item.Commitment}] = true
+			if s.workload.verifier.VerifyCountedVote(entry.Checkpoint.Epoch, item) == nil {
+				j.votes[voteLocation{record.VoteReference{Worker: item.Worker, Height: entry.Checkpoint.Height}, item.Commitment}] = item
 			}
 		case *record.Outcome:
-			j.checkOneOutcome(item)
-			j.checkDistinctOwners(item)
+			s.trace("logged: outcome(%x, %v)", item.RequestDigest[:4], item.Status)
+			certificate := &record.Certificate{Outcome: record.Proven[*record.Outcome]{Record: item, Inclusion: entry.ProveRecord(id, index)}}
+			if j.checkVotes(certificate); j.checkOneOutcome(item) {
+				logged := j.logged[item.JobID]
+				logged.outcome, logged.proofs = item, append(logged.proofs, deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Certificate: certificate})
+			}
 		case *record.Evidence:
 			s.counters["EvidenceRecords"]++
 			if s.nodes[item.Accused].isHonest() {
 				j.checker.addViolation(ConcernDoubleSignature, "the log holds %v evidence against honest owner %d", item.Kind, item.Accused)
 			}
 		}
+	}
+}
+
+func (j *jobChecker) addJob(ack *record.Ack) {
+	request := &ack.Record.Request
+	if j.logged[request.JobID] == nil {
+		added := &loggedJob{digest: j.checker.simulation.consortium.Manifest.ID().Hash(request), workers: slices.Clone(ack.Record.Replicas)}
+		j.checker.simulation.trace("logged: assignment(%x) by seat %d, %v", added.digest[:4], ack.Record.EntrySeat, listWorkers(added.workers))
+		added.proofs = []deviceprotocol.Answer{{Kind: deviceprotocol.AnswerAck, Ack: ack}}
+		j.logged[request.JobID], j.loggedByDigest[added.digest], j.loggedInOrder = added, added, append(j.loggedInOrder, added)
 	}
 }
 
@@ -66,25 +106,31 @@ func (j *jobChecker) checkDeviceOrder(request *record.Request) {
 	j.chains[request.JobID.Device] = append(chain, j.checker.simulation.consortium.Manifest.ID().Hash(request))
 }
 
-func (j *jobChecker) checkOneOutcome(outcome *record.Outcome) {
-	if j.outcomes[outcome.JobID] != nil {
-		j.checker.addViolation(ConcernOneOutcome, "job %v has a second outcome", outcome.JobID)
-	} else if !slices.Contains(j.chains[outcome.JobID.Device], outcome.RequestDigest) {
+// checkOneOutcome reports whether outcome is the first of an assigned request.
+func (j *jobChecker) checkOneOutcome(outcome *record.Outcome) bool {
+	switch logged := j.logged[outcome.JobID]; {
+	case logged == nil || logged.digest != outcome.RequestDigest:
 		j.checker.addViolation(ConcernOneOutcome, "job %v has an outcome for a request that was not assigned", outcome.JobID)
+	case logged.outcome != nil:
+		j.checker.addViolation(ConcernOneOutcome, "job %v has a second outcome", outcome.JobID)
+	default:
+		return true
 	}
-	j.outcomes[outcome.JobID] = outcome
+	return false
 }
 
-func (j *jobChecker) checkDistinctOwners(outcome *record.Outcome) {
+// checkVotes adds the votes that the outcome of certificate names.
+func (j *jobChecker) checkVotes(certificate *record.Certificate) {
+	s, outcome := j.checker.simulation, certificate.Outcome.Record
 	if outcome.Status != record.StatusCertified {
-		j.checker.addViolation(ConcernProgress, "job %v failed with status %v", outcome.JobID, outcome.Status)
+		j.checker.checkFailure(outcome)
 		return
 	}
-	j.checker.simulation.counters["CertifiedJobs"]++
+	s.counters["CertifiedJobs"]++
 	owners := map[record.Owner]bool{}
 	for _, reference := range outcome.Votes {
-		if j.votes[voteLocation{reference, j.checker.simulation.consortium.Manifest.ID().ComputeCommitment(outcome.RequestDigest, reference.Worker.Owner, outcome.Output)}] {
-			owners[reference.Worker.Owner] = true
+		if vote := j.votes[voteLocation{reference, s.consortium.Manifest.ID().ComputeCommitment(outcome.RequestDigest, reference.Worker.Owner, outcome.Output)}]; vote != nil {
+			owners[reference.Worker.Owner], certificate.Votes = true, append(certificate.Votes, vote.NewSignedVote(outcome.Output))
 		}
 	}
 	if len(owners) < record.VoteQuorum || !bytes.Equal(outcome.Output, computeOutput(outcome.RequestDigest)) {

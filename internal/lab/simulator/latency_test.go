@@ -115,7 +115,7 @@ func (m *orderModel) run(seed uint64) *simulation {
 	s.runFor(2 * time.Second)
 	for _, member := range s.nodes {
 		if member.process != nil {
-			member.stop()
+			member.stop(false)
 		}
 	}
 	slices.Sort(m.latencies)
@@ -158,7 +158,7 @@ func (m *orderModel) startFaults(s *simulation) {
 		switch faulty := s.nodes[owner]; m.fault {
 		case faultKilled:
 			// The peers see no closed connection, as after a power loss.
-			faulty.stop()
+			faulty.stop(false)
 		case faultSlow:
 			s.network.extraDelays[owner] = cmp.Or(m.slowDelay, 20*m.environment.maxLatency)
 		default:

@@ -16,10 +16,9 @@ const (
 
 // node is a machine that holds an owner's seat key.
 type node struct {
-	simulation *simulation
-	index      int
-	owner      record.Owner
-	disk       *disk
+	host
+	index int
+	disk  *disk
 	// process is nil while the node is down.
 	process *process
 	// adversary is nil for an honest owner.
@@ -34,7 +33,7 @@ type node struct {
 }
 
 func (s *simulation) addNode(owner record.Owner) *node {
-	added := &node{simulation: s, index: len(s.nodes), owner: owner, disk: new(disk), wallTimeOffsetMs: s.random.Int64N(1000)}
+	added := &node{host: host{simulation: s, owner: owner}, index: len(s.nodes), disk: new(disk), wallTimeOffsetMs: s.random.Int64N(1000)}
 	s.nodes = append(s.nodes, added)
 	return added
 }
@@ -44,6 +43,7 @@ func (n *node) isHonest() bool { return n.adversary == nil }
 // process is one run of a seat. It does the engine's work: it carries out the core's outputs in order.
 type process struct {
 	*node
+	program
 	// consortium has the manifest and keys of the process's epoch.
 	consortium *testconsortium.Consortium
 	// precedesNextEpoch is that of package seat.
@@ -51,9 +51,7 @@ type process struct {
 
 	core        *consensus.Core
 	application application
-	startTime   time.Duration
-	// pauseTime is the end of a pause of the whole process, and readTimes that of each peer's stream.
-	pauseTime time.Duration
+	// readTimes holds the end of the pause of each peer's stream.
 	readTimes [record.OwnerCount]time.Duration
 	// unreadMessages and queuedReads are indexed by peer.
 	unreadMessages [record.OwnerCount][]*consensus.Message
@@ -74,7 +72,8 @@ func (n *node) start() { n.startProcess(false) }
 func (n *node) startProcess(isFirstStart bool) {
 	s := n.simulation
 	n.prepareWAL()
-	p := &process{node: n, startTime: s.now, appendCounts: map[signingSlot]int{}}
+	p := &process{node: n, appendCounts: map[signingSlot]int{}}
+	p.startProgram(&n.host, p.advance)
 	n.process, p.consortium, p.precedesNextEpoch = p, s.getEpoch(n.disk.walEpoch), isFirstStart
 	p.application = s.newApplication(p)
 	var err error
@@ -97,7 +96,8 @@ func (n *node) startProcess(isFirstStart bool) {
 }
 
 // stop ends the process, and leaves the disk as it is.
-func (n *node) stop() {
+func (n *node) stop(losesPower bool) {
+	n.process.stopProgram(losesPower)
 	if n.isHonest() {
 		n.simulation.counters.addStats(n.process.core.GetStats())
 	}
@@ -107,7 +107,8 @@ func (n *node) stop() {
 // crashProcess ends the process, and drops any suffix of the unsynced writes.
 func (n *node) crashProcess() {
 	s, old := n.simulation, n.disk
-	n.stop()
+	losesPower := s.drawChance(0.3)
+	n.stop(losesPower)
 	writeCount, ledgerHeight := old.syncedCount, max(old.snapshot.checkpoint.Checkpoint.Height, old.syncedHeight)
 	if s.drawChance(0.5) {
 		writeCount += s.random.IntN(len(old.writes) - writeCount + 1)
@@ -115,7 +116,7 @@ func (n *node) crashProcess() {
 	}
 	s.counters["LostWrites"] += uint64(len(old.writes) - writeCount)
 	n.disk = old.copyPrefix(writeCount, ledgerHeight)
-	if s.drawChance(0.7) {
+	if !losesPower {
 		s.network.disconnectNode(n)
 	}
 }
@@ -130,22 +131,6 @@ func requireNoError(err error) {
 func (p *process) readClocks() consensus.Time {
 	now := p.simulation.now
 	return consensus.Time{Monotonic: now - p.startTime, WallTimeMs: uint64(max(startWallTimeMs+now.Milliseconds()+p.wallTimeOffsetMs, 0))}
-}
-
-// schedule runs handle and then advances the core, once the process is not paused, unless it has ended.
-func (p *process) schedule(delay time.Duration, handle func()) {
-	p.simulation.schedule(delay, func() { p.handleEvent(handle) })
-}
-
-func (p *process) handleEvent(handle func()) {
-	switch remaining := p.pauseTime - p.simulation.now; {
-	case p.process != p:
-	case remaining > 0:
-		p.schedule(remaining, handle)
-	default:
-		handle()
-		p.advance()
-	}
 }
 
 func (p *process) receive(source record.Owner, message *consensus.Message) {

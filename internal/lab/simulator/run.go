@@ -25,25 +25,39 @@ type Result struct {
 	FinalCheckpoint record.Checkpoint
 }
 
-// Run simulates one seed. It is safe for concurrent use.
-func Run(seed uint64) Result { return runSeed(seed, false) }
+// Run simulates one seed, with severe faults of the seats under a light load. It is safe for concurrent use.
+func Run(seed uint64) Result { return runSeed(seed, (*simulation).runSeatFaults) }
 
 // RunWithAmendments is Run for a consortium that crosses epochs during the faults.
-func RunWithAmendments(seed uint64) Result { return runSeed(seed, true) }
+func RunWithAmendments(seed uint64) Result {
+	return runSeed(seed, func(s *simulation) {
+		s.hasAmendments = true
+		s.runSeatFaults()
+	})
+}
 
-func runSeed(seed uint64, hasAmendments bool) (result Result) {
+func runSeed(seed uint64, run func(*simulation)) (result Result) {
 	s := newSimulation(seed)
-	s.hasAmendments = hasAmendments
 	defer func() {
 		if value := recover(); value != nil {
 			s.checker.addViolation(ConcernPanic, "%v\n%s", value, debug.Stack())
 		}
 		result = Result{s.checker.violations, s.counters, s.checker.finalCheckpoints[uint64(len(s.checker.finalCheckpoints))]}
 	}()
+	run(s)
+	s.checker.checkUnloggedWork()
+	for _, member := range s.nodes {
+		if member.process != nil {
+			member.stop(false)
+		}
+	}
+	return result
+}
+
+func (s *simulation) runSeatFaults() {
 	s.drawConfiguration()
-	jobs := newWorkload(s)
-	s.newApplication = func(p *process) application { return newSeat(p, jobs) }
-	if hasAmendments {
+	jobs := s.startWorkload(s.drawLightWorkload())
+	if s.hasAmendments {
 		jobs.proposeAmendments()
 	}
 	injector := &faultInjector{simulation: s}
@@ -65,30 +79,22 @@ func runSeed(seed uint64, hasAmendments bool) (result Result) {
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(omissionProbability) })
 	meanGap := drawElement(s, 60*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond)
 	for s.runFor(s.drawDuration(30*time.Millisecond, 700*time.Millisecond)); s.now < faultPhaseDuration; s.runFor(s.drawDuration(0, 2*meanGap)) {
-		if len(faults) > 0 {
-			if next := drawElement(s, faults...); next.inject(injector) {
-				s.counters[next.name]++
-			}
-		}
-		injector.takeBackup()
+		injector.injectFault(faults)
 		if s.drawChance(meanGap.Seconds() * 2) {
 			jobs.submitJobs(1 + s.random.IntN(2))
 		}
 	}
 	injector.endFaults()
 	jobs.submitJobs(1)
-	s.requireConvergence(jobs)
-	for _, member := range s.nodes {
-		member.stop()
-	}
-	return result
+	s.requireConvergence(convergenceTimeout)
 }
 
-// requireConvergence runs until every job has an outcome, and then until every honest seat signs
+// requireConvergence runs until every honest device has the ends of its jobs, and then until every honest seat signs
 // blocks and has stored every entry that was final by then.
-func (s *simulation) requireConvergence(jobs *workload) {
+func (s *simulation) requireConvergence(timeout time.Duration) {
+	jobs := s.workload
 	var targetHeight uint64
-	for deadline := s.now + convergenceTimeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
+	for deadline := s.now + timeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
 		if targetHeight == 0 && jobs.countOpenJobs() == 0 && (!s.hasAmendments || s.consortium.Manifest.GetLatest().Epoch > 0) {
 			targetHeight = uint64(len(s.checker.finalCheckpoints))
 		}
@@ -98,7 +104,7 @@ func (s *simulation) requireConvergence(jobs *workload) {
 		}) {
 			return
 		}
-		if len(s.checker.violations) > 0 && s.now > deadline-convergenceTimeout*3/4 {
+		if len(s.checker.violations) > 0 && s.now > deadline-timeout*3/4 {
 			return
 		}
 	}
@@ -107,5 +113,6 @@ func (s *simulation) requireConvergence(jobs *workload) {
 	for _, member := range s.nodes {
 		fmt.Fprintf(&states, "\nseat %d: epoch %d, ledger height %d, %+v, %+v", member.owner, member.disk.walEpoch, member.disk.ledgerHeight, member.process.core.GetStatus(), member.adversary)
 	}
+	jobs.describeOpenJobs(&states)
 	s.checker.addViolation(ConcernProgress, "%d jobs are open at final height %d%s", jobs.countOpenJobs(), len(s.checker.finalCheckpoints), &states)
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"flag"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,10 @@ import (
 const quickSeedCount = 512
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", quickSeedCount, "the number of seeds of TestSeeds")
+	firstSeed  = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount  = flag.Uint64("seeds", quickSeedCount, "the number of seeds of TestSeeds")
+	keepsGoing = flag.Bool("keep-going", false, "run all seeds although one has failed")
+	isTraced   = flag.Bool("trace-seed", false, "with -seeds 1, print the faults, the records and the frames")
 )
 
 // requiredCounters must be positive over the quick subset already, so that it reaches the rare paths.
@@ -29,6 +32,8 @@ var requiredCounters = []string{
 	"StreamPauses", "DroppedReads", "ReplayedSnapshots", "ReproposedPayloads", "DefaultLimits",
 	"ComposedBlocks", "ComposedResponses", "InventedParents", "Outages", "EndedCoalitions",
 }
+
+var runs = map[string]func(uint64) Result{"seats": Run, "amendments": RunWithAmendments, "path": RunPath, "service": RunService}
 
 // runSeeds runs count seeds on all cores, and passes their results to handleResult one at a time. It starts
 // no further seed once that has returned false.
@@ -62,15 +67,35 @@ func TestAmendmentSeeds(t *testing.T) {
 	})
 }
 
+// TestPathSeeds runs a sixteenth as many seeds.
+func TestPathSeeds(t *testing.T) {
+	counters := []string{
+		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
+		"Refusals", "RelayFailovers", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
+	}
+	for _, injected := range pathFaults {
+		counters = append(counters, injected.name)
+	}
+	checkSeeds(t, RunPath, (*seedCount+15)/16, counters)
+}
+
+// TestServiceSeeds runs half as many as that.
+func TestServiceSeeds(t *testing.T) {
+	checkSeeds(t, RunService, (*seedCount+31)/32, []string{"DownSeats", "VotesBehindDownSeats", "LieWithheldRuns", "LieForgedOutputs"})
+}
+
 func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCounters []string) {
 	total := Counters{}
+	if *isTraced {
+		traceWriter = os.Stdout
+	}
 	runSeeds(run, *firstSeed, count, func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 		total.Add(result.Counters)
 		total["Seeds"]++
-		return !t.Failed()
+		return *keepsGoing || !t.Failed()
 	})
 	t.Logf("\n%v", total)
 	if *seedCount >= quickSeedCount && !t.Failed() {
@@ -81,8 +106,17 @@ func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCou
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {
-	first := Run(3)
-	require.Positive(t, first.FinalCheckpoint.Height)
-	require.Equal(t, first, Run(3))
-	require.NotEqual(t, first.FinalCheckpoint, Run(4).FinalCheckpoint)
+	for name, run := range runs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var previous Result
+			for seed := range max(*seedCount/quickSeedCount, 2) {
+				first := run(*firstSeed + seed)
+				require.Positive(t, first.FinalCheckpoint.Height)
+				require.Equal(t, first, run(*firstSeed+seed))
+				require.NotEqual(t, previous.FinalCheckpoint, first.FinalCheckpoint)
+				previous = first
+			}
+		})
+	}
 }

@@ -7,12 +7,15 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/checkpoint"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
 	tickInterval = 50 * time.Millisecond
+	// maxCommitInterval is that of package seat.
+	maxCommitInterval = 1500 * time.Millisecond
 	// signedCheckpointBytes approximates the encoding of a checkpoint with five signatures.
 	signedCheckpointBytes = 512
 )
@@ -20,10 +23,17 @@ const (
 // seat is the product's application: it executes commits, gathers checkpoint signatures and keeps snapshots.
 type seat struct {
 	*process
-	workload  *workload
 	executor  *executor.Executor
 	collector *checkpoint.Collector
 	mempool   *mempool.Mempool
+	carrier   *carrier.Carrier
+	sessions  []*session
+	dispatcher
+	// isReady is whether the phase is operator.PhaseReady.
+	isReady    bool
+	commitTime time.Duration
+	// The carrier follows the state at directoryTimerAt, and not again before directoryDueAt.
+	directoryTimerAt, directoryDueAt time.Duration
 
 	// installedPosition is that of the snapshot which the executor started from.
 	installedPosition []byte
@@ -34,20 +44,23 @@ type seat struct {
 	unsavedSnapshots []snapshot
 	// savedGCRounds are those of the saved snapshots that the WAL still covers, oldest first.
 	savedGCRounds []uint64
-	// reportTimes says when each vote or enrollment was last queued.
-	reportTimes map[record.Digest]time.Duration
 	// The rest is for the crossing of epochs. Each field is 0 until its event.
 	resumeRound, commitRound    uint64
 	confirmationTime, proofTime time.Duration
 }
 
-func newSeat(p *process, jobs *workload) *seat {
+func newSeat(p *process) application {
 	consortium := p.consortium
 	m, key := consortium.Manifest, consortium.SigningKeys[p.owner]
 	t := &seat{
-		process: p, workload: jobs, executor: executor.New(m), collector: checkpoint.NewCollector(m, p.owner, key, p.disk.ledgerHeight),
+		process: p, executor: executor.New(m), collector: checkpoint.NewCollector(m, p.owner, key, p.disk.ledgerHeight),
 		mempool:        mempool.New(m, p.owner, key, func() { p.schedule(0, p.core.NotifyPayload) }),
-		snapshotBodies: map[uint64][]byte{}, reportTimes: map[record.Digest]time.Duration{},
+		snapshotBodies: map[uint64][]byte{}, dispatcher: dispatcher{statuses: map[record.WorkerID]queuedStatus{}},
+	}
+	t.startCarrier()
+	p.acceptSocket, p.finishEvent = t.acceptConnection, func() {
+		p.advance()
+		t.flushSessions()
 	}
 	if p.disk.snapshot.body != nil {
 		t.restoreSnapshot(p.disk.snapshot)
@@ -64,10 +77,12 @@ func (t *seat) runTimers() {
 	if status.Resumed {
 		t.collector.EnableSigning()
 	}
-	if status.CaughtUp {
-		t.reconcileOwner()
-	}
 	t.confirmEpoch(&status)
+	t.isReady = status.CaughtUp && t.confirmationTime != 0 && t.simulation.now-t.commitTime <= maxCommitInterval
+	t.tickDispatcher()
+	if t.isHonest() {
+		t.simulation.checker.checkStanding(t.executor.GetScheduler())
+	}
 	t.followPeers()
 	if !t.isHonest() && t.consortium.Manifest.Epoch > 0 {
 		t.signWithRetiredKey()
@@ -80,13 +95,17 @@ func (t *seat) applyCommit(commit *consensus.Commit) {
 	if commit.Index <= t.appliedIndex || t.executor.HasEnded() {
 		return
 	}
-	t.appliedIndex, t.commitRound = commit.Index, commit.Leader.Round
+	t.appliedIndex, t.commitRound, t.commitTime = commit.Index, commit.Leader.Round, t.simulation.now
 	err := commit.LoadPayloads(t.consortium.Manifest, t.disk)
 	t.simulation.checker.checkPayloads(t.owner, commit, err)
 	commit = t.simulation.removePadding(commit)
 	step := t.executor.Apply(commit)
 	state := t.executor.GetScheduler()
-	t.mempool.ApplyCommit(commit, step.Result.Deferrals, state.GetBudget(t.owner)) // reconcileOwner repeats lost reports.
+	t.publishTasks(step.Result)
+	t.publishToRelays(step.Result)
+	if needsReports := t.mempool.ApplyCommit(commit, step.Result.Deferrals, state.GetBudget(t.owner)); needsReports {
+		t.resendTasks()
+	}
 	t.mempool.ReviewLargeVotes(state.GetOutputNeed)
 	t.core.SetJobsOpen(state.GetOpenJobCount() > 0)
 	if step.Entry == nil {
@@ -183,6 +202,9 @@ func (t *seat) deliverCheckpoints(peer record.Owner, message *checkpoint.Message
 func (t *seat) publishEntry(entry *record.LedgerEntry) {
 	t.disk.appendCheckpoint(entry.SignedCheckpoint)
 	t.simulation.checker.observeFinalEntry(entry)
+	for _, open := range t.sessions {
+		open.sendProofs()
+	}
 	if body := t.snapshotBodies[entry.Checkpoint.Height]; body != nil {
 		delete(t.snapshotBodies, entry.Checkpoint.Height)
 		t.queueSnapshot(snapshot{entry.SignedCheckpoint, body, entry.GetNextEpoch()})

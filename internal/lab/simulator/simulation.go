@@ -1,8 +1,7 @@
-// Package simulator runs seven seats in one goroutine, on simulated time, networks and disks.
+// Package simulator runs seven seats with their workers and devices in one goroutine, on simulated time, networks and disks.
 //
-// The seats run the product's consensus, recovery, checkpoint, executor, scheduler and mempool code
-// with real signatures. The simulator replaces only what does I/O: the engine, the WAL, the ledger,
-// the transfer of snapshots, devices and workers. A seed determines the whole run: a fault phase, and
+// They run the product's state machines, with real signatures and proofs. The simulator replaces only
+// what does I/O (docs/simulator.md). A seed determines the whole run: a fault phase, and
 // then a phase in which the system must converge. Each checker covers one concern.
 package simulator
 
@@ -43,6 +42,11 @@ type simulation struct {
 	nodes   []*node
 	network network
 	checker *checker
+	// workload is nil in a run of consensus alone.
+	workload *workload
+	cuts     []cut
+	// lieProbabilities holds the faulty owners' lies on a job's path.
+	lieProbabilities map[lie]float64
 	// behaviors are those that the faulty owners switch among.
 	behaviors []Behavior
 	// hasAmendments rules out a coalition, whose blocks are all of epoch 0.
@@ -134,6 +138,13 @@ func (s *simulation) listHonestNodes() (honest []*node) {
 		if candidate.isHonest() {
 			honest = append(honest, candidate)
 		}
+	}
+	return honest
+}
+
+func (s *simulation) listHonestOwners() (honest []record.Owner) {
+	for _, member := range s.listHonestNodes() {
+		honest = append(honest, member.owner)
 	}
 	return honest
 }

@@ -77,6 +77,8 @@ func (t *seat) fetchSnapshot() {
 		t.disk.appendCheckpoint(newest.checkpoint)
 		t.saveSnapshot(newest)
 		requireNoError(t.core.InstallPosition(t.installedPosition))
+		t.resendTasks()
+		t.carrier.Disconnect()
 	})
 }
 

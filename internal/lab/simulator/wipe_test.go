@@ -35,9 +35,9 @@ func TestEachWipedSeatRecoversBeforeTheNextWipe(t *testing.T) {
 				require.Greater(t, target.disk.getSyncedRound(target.owner), lostRound)
 				require.Greater(t, target.disk.ledgerHeight, lostHeight)
 			}
-			s.requireConvergence(jobs)
+			s.requireConvergence(convergenceTimeout)
 			require.Empty(t, s.checker.violations)
-			require.Len(t, s.checker.jobs.outcomes, jobsPerSecond*traceSeconds)
+			require.Len(t, s.checker.jobs.logged, jobsPerSecond*traceSeconds)
 		})
 	}
 }
@@ -49,8 +49,7 @@ func startHonestSimulation(seed uint64) (*simulation, *workload) {
 	s.drawSyncDuration = func() time.Duration { return s.drawDuration(100*time.Microsecond, 5*time.Millisecond) }
 	s.network.setLatencies(loopback.minLatency, loopback.maxLatency)
 	s.network.jitter = time.Millisecond
-	jobs := newWorkload(s)
-	s.newApplication = func(p *process) application { return newSeat(p, jobs) }
+	jobs := s.startWorkload(s.drawLightWorkload())
 	for _, member := range s.nodes {
 		member.start()
 	}

@@ -1,166 +1,178 @@
 package simulator
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/payload"
-	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
+	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
-	deviceCount = 2
-	// repeatInterval is how long a device or worker waits for the log before it sends again.
-	repeatInterval = 400 * time.Millisecond
-	workerSlots    = 64
+	maxWorkersPerOwner = 3
+	minHostLatency     = 50 * time.Microsecond
+	// Once the jobs would occupy one worker for maxBacklogMs, further ones have the least cost. So the last three honest workers
+	// could run them all within the deadline, which is a condition of the promises.
+	maxBacklogMs = 8000
 )
 
-// workload holds the simulated devices. Each owner also has one simulated worker.
+// workload holds the workers, the clients and their jobs.
 type workload struct {
-	simulation *simulation
-	devices    []*device
-	workerKeys [record.OwnerCount]ed25519.PrivateKey
+	simulation   *simulation
+	workers      []*workerHost
+	workersByKey map[record.PublicKey]*workerHost
+	clients      []*clientHost
+	// devices lists the enrolled ones, with a busy one several times.
+	devices     []*device
+	enrollments [record.OwnerCount][]record.Enrollment
+	jobs        []*job
+	totalCostMs uint32
+	verifier    *certificate.Verifier
+
+	workloadShape
+	// floodVictim gets the invented offers.
+	floodVictim record.WorkerID
 }
 
-type device struct {
-	id  record.DeviceID
-	key ed25519.PrivateKey
-	// requests is the device's chain, from sequence 1.
-	requests []record.Request
+// workloadShape is what stays constant during a run.
+type workloadShape struct {
+	// Each owner has from minWorkerCount to maxWorkerCount workers.
+	minWorkerCount, maxWorkerCount int
+	slotCount, spareCount          int
+	// clientOwners has an element for each client.
+	clientOwners []record.Owner
+	// maxLatency limits that of each host.
+	maxLatency time.Duration
+	// minUplinkRate is that of some clients, in bytes per second.
+	minUplinkRate           time.Duration
+	resubmissionProbability float64
+	// costsMs and inputSizes are drawn from for each job.
+	costsMs, inputSizes []uint32
 }
 
-func newWorkload(s *simulation) *workload {
-	w := &workload{simulation: s}
-	for owner := range w.workerKeys {
-		w.workerKeys[owner] = testconsortium.DeriveKey(fmt.Sprintf("worker%d", owner))
+// drawLightWorkload returns the shape of a run that tests the seats.
+func (s *simulation) drawLightWorkload() workloadShape {
+	return workloadShape{
+		minWorkerCount: 1, maxWorkerCount: 1, slotCount: 64, maxLatency: time.Millisecond, minUplinkRate: 4e6, resubmissionProbability: 0.5,
+		costsMs: []uint32{50}, inputSizes: []uint32{1000},
+		clientOwners: []record.Owner{drawElement(s, s.listHonestOwners()...), drawElement(s, s.listHonestOwners()...)},
 	}
-	for index := range deviceCount {
-		name := fmt.Sprintf("device%d", index)
-		added := &device{id: record.DeviceID{Owner: drawElement(s, s.listHonestNodes()...).owner, Name: name}, key: testconsortium.DeriveKey(name)}
-		w.devices = append(w.devices, added)
-		w.repeatRequests(added)
+}
+
+// startWorkload starts the workers and the clients, and makes the seats serve them.
+func (s *simulation) startWorkload(shape workloadShape) *workload {
+	w := &workload{simulation: s, workloadShape: shape, workersByKey: map[record.PublicKey]*workerHost{}, verifier: certificate.NewVerifier(s.consortium.Manifest)}
+	s.workload, s.newApplication, w.floodVictim.Owner = w, newSeat, drawElement(s, s.listHonestOwners()...)
+	s.chooseLies()
+	s.trace("honest owners %v, lies %v, %+v", s.listHonestOwners(), s.lieProbabilities, shape)
+	for _, member := range s.nodes {
+		member.host = w.drawHost(fmt.Sprint("seat", member.index), member.owner, 1e9)
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		for index := range shape.minWorkerCount + s.random.IntN(shape.maxWorkerCount-shape.minWorkerCount+1) {
+			added := &workerHost{host: w.drawHost(fmt.Sprintf("worker%d.%d", owner, index), owner, 125e6), name: fmt.Sprint("worker", index), address: fmt.Sprintf("127.0.%d.%d:7100", owner, index+1), slotCount: shape.slotCount}
+			added.key = testconsortium.DeriveKey(added.address)
+			added.publicKey = w.enroll(record.Principal{Owner: owner, Role: record.RoleWorker, Name: added.name}, record.GetPublicKey(added.key))
+			w.workers, w.workersByKey[added.publicKey] = append(w.workers, added), added
+		}
+	}
+	for _, owner := range shape.clientOwners {
+		w.addClient(owner)
+	}
+	for _, added := range w.workers {
+		added.start()
 	}
 	return w
 }
 
-// submitJobs extends a device's chain, and sends each new request to a different seat, so that
-// they can reach the log out of order. It also resubmits an old request.
+func (w *workload) drawHost(label string, owner record.Owner, bytesPerSecond time.Duration) host {
+	return host{simulation: w.simulation, owner: owner, label: label, latency: w.simulation.drawDuration(minHostLatency, w.maxLatency), byteDuration: time.Second / bytesPerSecond}
+}
+
+func (w *workload) enroll(principal record.Principal, key record.PublicKey) record.PublicKey {
+	w.enrollments[principal.Owner] = append(w.enrollments[principal.Owner], record.Enrollment{Principal: principal, Key: key})
+	return key
+}
+
+func (w *workload) addClient(owner record.Owner) {
+	s := w.simulation
+	added := &clientHost{host: w.drawHost(fmt.Sprintf("client%d.%d", owner, len(w.clients)), owner, drawElement(s, 125e6, w.minUplinkRate)), usesSeats: s.drawChance(0.1)}
+	for range drawElement(s, 1, 1, 3) {
+		name := fmt.Sprint("device", len(w.devices))
+		d := &device{id: record.DeviceID{Owner: owner, Name: name}, key: testconsortium.DeriveKey(name), client: added}
+		w.enroll(record.Principal{Owner: owner, Role: record.RoleDevice, Name: name}, record.GetPublicKey(d.key))
+		added.devices, w.devices = append(added.devices, d), append(w.devices, slices.Repeat([]*device{d}, drawElement(s, 1, 1, 4))...)
+	}
+	w.clients = append(w.clients, added)
+	added.start()
+}
+
+// drawSeatHost returns the machine of seat, or that of its twin.
+func (s *simulation) drawSeatHost(seat record.Owner) *host {
+	return &drawElement(s, slices.DeleteFunc(slices.Clone(s.nodes), func(member *node) bool { return member.owner != seat })...).host
+}
+
+func (w *workload) drawRequest(id record.DeviceID, sequence uint64) record.Request {
+	s := w.simulation
+	return record.Request{
+		JobID: record.JobID{Device: id, Sequence: sequence}, Kernel: "cold-chain", KernelVersion: 1, CostMs: drawElement(s, w.costsMs...), InputBytes: drawElement(s, w.inputSizes...),
+	}
+}
+
+// submitJobs extends the chain of one device. Now and then, an acked request of that device is submitted again.
 func (w *workload) submitJobs(jobCount int) {
 	s := w.simulation
-	source := drawElement(s, w.devices...)
-	for range jobCount {
-		request := record.Request{
-			JobID:  record.JobID{Device: source.id, Sequence: uint64(len(source.requests)) + 1},
-			Kernel: "cold-chain", KernelVersion: 1, CostMs: 50, InputBytes: 1000,
-		}
-		if len(source.requests) > 0 {
-			request.PreviousDigest = s.consortium.Manifest.ID().Hash(&source.requests[len(source.requests)-1])
-		}
-		source.requests = append(source.requests, request)
-		w.sendRequests(source, request)
-	}
-	old := drawElement(s, source.requests...)
-	if old.JobID.Sequence <= s.checker.jobs.getHeadSequence(source.id) && s.drawChance(0.5) {
-		old.Reference = "other content under a used ID"
-	}
-	w.sendRequests(source, old)
-}
-
-// repeatRequests keeps sending the unacked requests of source, in order, to one seat.
-func (w *workload) repeatRequests(source *device) {
-	s := w.simulation
-	s.schedule(s.drawDuration(repeatInterval/2, repeatInterval), func() {
-		ackedCount := min(int(s.checker.jobs.getHeadSequence(source.id)), len(source.requests))
-		w.sendRequests(source, source.requests[ackedCount:]...)
-		w.repeatRequests(source)
-	})
-}
-
-// sendRequests bypasses intake's checks, as a faulty seat would, so the scheduler sees every duplicate.
-func (w *workload) sendRequests(source *device, requests ...record.Request) {
-	s := w.simulation
-	entry := drawElement(s, s.nodes...).process
-	if entry == nil || !entry.core.GetStatus().Resumed {
+	d := drawElement(s, w.devices...)
+	if d.client.isGone {
 		return
 	}
-	id := s.consortium.Manifest.ID()
-	submissions := make([]mempool.Submission, len(requests))
-	for index, request := range requests {
-		submission := &submissions[index]
-		submission.Request, submission.RequestDigest, submission.DeviceKey = request, id.Hash(&request), record.GetPublicKey(source.key)
-		submission.Signature = id.Sign(source.key, &record.Submission{RequestDigest: submission.RequestDigest, EntrySeat: entry.owner})
+	for range jobCount {
+		request := w.drawRequest(d.id, uint64(len(d.jobs))+1)
+		if w.totalCostMs += request.CostMs; w.totalCostMs > maxBacklogMs*uint32(w.slotCount) {
+			request.CostMs = slices.Min(w.costsMs)
+		}
+		if len(d.jobs) > 0 {
+			request.PreviousDigest = d.jobs[len(d.jobs)-1].digest
+		}
+		w.addJob(d, request)
 	}
-	entry.application.(*seat).mempool.QueueSubmissions(submissions)
+	if old := drawElement(s, d.jobs...); old.ack != nil && s.drawChance(w.resubmissionProbability) {
+		w.resubmitJob(old)
+	}
 }
 
-// countOpenJobs returns the number of submitted jobs without a final outcome.
-func (w *workload) countOpenJobs() (count int) {
-	for _, source := range w.devices {
-		for _, request := range source.requests {
-			if w.simulation.checker.jobs.outcomes[request.JobID] == nil {
-				count++
-			}
-		}
+// resubmitJob submits the ID of old from another outbox, with the same content or another.
+func (w *workload) resubmitJob(old *job) {
+	s, original := w.simulation, old.device
+	request, isConflicting := old.request, s.drawChance(0.5)
+	if isConflicting {
+		request.Reference = fmt.Sprint("other content ", len(w.jobs))
+	} else if slices.ContainsFunc(w.jobs, func(other *job) bool { return other.digest == old.digest && !other.hasEnded }) {
+		return // One process follows a request once.
 	}
-	return count
+	copied := &device{id: original.id, key: original.key, client: original.client}
+	copied.client.devices = append(copied.client.devices, copied)
+	w.addJob(copied, request).isConflicting = isConflicting
+	s.counters["Resubmissions"]++
 }
 
-// computeOutput is the kernel of honest workers.
-func computeOutput(requestDigest record.Digest) []byte { return requestDigest[:8] }
-
-// isReportDue reports whether the report with digest was not queued within repeatInterval.
-func (t *seat) isReportDue(digest record.Digest) bool {
-	lastTime, wasQueued := t.reportTimes[digest]
-	if wasQueued && t.simulation.now < lastTime+repeatInterval {
-		return false
-	}
-	t.reportTimes[digest] = t.simulation.now
-	return true
+func (w *workload) addJob(d *device, request record.Request) *job {
+	s := w.simulation
+	added := &job{device: d, request: request, digest: s.consortium.Manifest.ID().Hash(&request), history: jobHistory{submittedAt: s.now}}
+	d.jobs, w.jobs = append(d.jobs, added), append(w.jobs, added)
+	c := d.client.process
+	c.schedule(0, func() { c.submitJobs(d) })
+	return added
 }
 
-// listMissingEnrollments returns those of this owner's worker and devices that the log lacks.
-func (t *seat) listMissingEnrollments() (enrollments []payload.Enrollment) {
-	addIfMissing := func(role record.Role, name string, key ed25519.PrivateKey) {
-		principal := record.Principal{Owner: t.owner, Role: role, Name: name}
-		if _, isEnrolled := t.executor.GetScheduler().FindPrincipalKey(principal); !isEnrolled {
-			enrollments = append(enrollments, payload.Enrollment{Enrollment: record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}})
-		}
-	}
-	addIfMissing(record.RoleWorker, "worker", t.workload.workerKeys[t.owner])
-	for _, source := range t.workload.devices {
-		if source.id.Owner == t.owner {
-			addIfMissing(record.RoleDevice, source.id.Name, source.key)
-		}
-	}
-	return enrollments
+// isPromised reports whether the promises cover j.
+func (j *job) isPromised() bool {
+	return j.device.client.simulation.isHonest(j.device.id.Owner) && !j.device.client.isGone
 }
 
-// reconcileOwner queues what the log lacks of this owner: enrollments, its worker's status and its votes.
-func (t *seat) reconcileOwner() {
-	state := t.executor.GetScheduler()
-	worker := record.WorkerID{Owner: t.owner}
-	enrollments := t.listMissingEnrollments()
-	id, key := t.simulation.consortium.Manifest.ID(), t.workload.workerKeys[t.owner]
-	if workers := state.ListWorkers(t.owner); (len(enrollments) > 0 || workers[0].State != payload.WorkerUp || !workers[0].IsDelegated) && t.isReportDue(record.Digest{}) {
-		t.mempool.QueueEnrollments(enrollments)
-		t.mempool.QueueWorkerStatus(payload.WorkerStatus{Worker: worker, Address: "127.0.0.1:7100", Slots: workerSlots, State: payload.WorkerUp, Key: record.GetPublicKey(key)})
-	}
-	var votes []payload.Vote
-	for _, task := range state.ListTasks(worker) {
-		if !task.Runs || !t.isReportDue(task.RequestDigest) {
-			continue
-		}
-		vote := record.Vote{RequestDigest: task.RequestDigest, Worker: worker, Output: computeOutput(task.RequestDigest)}
-		if !t.isHonest() {
-			// Faulty owners forge the same output, and vote for it repeatedly.
-			vote.Output = []byte("forged")
-			votes = append(votes, slices.Repeat([]payload.Vote{payload.SignVote(id, key, vote)}, 2)...)
-		}
-		votes = append(votes, payload.SignVote(id, key, vote))
-	}
-	t.mempool.QueueReports(votes, nil, nil)
+// countOpenJobs returns the number of promised jobs whose devices lack their ends.
+func (w *workload) countOpenJobs() int {
+	return countMatches(w.jobs, func(j *job) bool { return j.isPromised() && !j.hasEnded })
 }

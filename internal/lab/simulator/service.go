@@ -1,0 +1,92 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file holds the runs in which a relay has no excuse: the load is light, and the only faults are liars and one seat that is down.
+
+// maxServiceDelay is what a job may take beyond three times its cost. Two liars can each make it wait for one run.
+const maxServiceDelay = 1500 * time.Millisecond
+
+// RunService simulates one seed in which every honest owner must be served promptly, through its relays.
+func RunService(seed uint64) Result { return runSeed(seed, (*simulation).runService) }
+
+func (s *simulation) runService() {
+	shape := s.drawPathWorkload()
+	shape.minWorkerCount, shape.slotCount, shape.minUplinkRate, shape.costsMs = 2, 8, 125e6, drawElement(s, []uint32{50}, []uint32{50, 50, 200, 500})
+	shape.resubmissionProbability = 0
+	// Five seats stay honest and timely.
+	faultyCount, hasOutage := record.MaxFaultyOwners, s.drawChance(0.5)
+	if hasOutage {
+		faultyCount = s.random.IntN(record.MaxFaultyOwners)
+	}
+	injector := s.startPathRun(faultyCount, shape)
+	injector.changeBehaviors()
+	s.checker.isServiceRun = true
+	s.scheduleLoad(40*time.Millisecond, 1, 1, 1, 2)
+	downSeat := s.nodes[s.workload.clients[len(s.workload.clients)-1].owner]
+	for _, worker := range s.workload.workers {
+		if worker.owner == downSeat.owner {
+			worker.latency = minHostLatency // Relays rightly avoid distant workers.
+		}
+	}
+	s.runFor(s.drawDuration(0, time.Second))
+	if hasOutage {
+		downSeat.crashProcess()
+		s.counters["DownSeats"]++
+	}
+	firstIndex := len(s.checker.jobs.loggedInOrder)
+	for s.runFor(warmUpDuration + loadDuration - s.now); s.workload.countOpenJobs() > 0 && s.now < warmUpDuration+loadDuration+outcomeDeadline; {
+		s.runFor(waitingInterval)
+	}
+	s.checker.checkService()
+	if hasOutage {
+		s.checker.checkWorkerUse(downSeat.owner, s.checker.jobs.loggedInOrder[firstIndex:])
+	}
+	injector.endFaults()
+	s.requireConvergence(convergenceTimeout)
+}
+
+func (c *checker) checkService() {
+	for _, j := range c.simulation.workload.jobs {
+		if !j.isPromised() || j.device.client.usesSeats {
+			continue
+		}
+		delay := j.history.endedAt - j.history.submittedAt - 3*time.Duration(j.request.CostMs)*time.Millisecond
+		if delay > maxServiceDelay/4 {
+			c.simulation.counters["DelayedJobs"]++
+		}
+		if !j.hasEnded || delay > maxServiceDelay || j.history.wasAtSeats {
+			c.addViolation(ConcernService, "job %v (%x) has the history %+v", j.request.JobID, j.digest[:4], j.history)
+		}
+	}
+}
+
+// checkWorkerUse takes the jobs that were logged while the seat of owner was down.
+func (c *checker) checkWorkerUse(owner record.Owner, jobs []*loggedJob) {
+	rivalJobs := slices.DeleteFunc(slices.Clone(jobs), func(logged *loggedJob) bool {
+		assignment := logged.getAssignment()
+		deviceOwner := assignment.Request.JobID.Device.Owner
+		return deviceOwner == owner || !c.simulation.isHonest(deviceOwner) || logged.outcome == nil || assignment.Repaired
+	})
+	voteCount := countMatches(rivalJobs, func(logged *loggedJob) bool {
+		return slices.ContainsFunc(logged.outcome.Votes, func(vote record.VoteReference) bool { return vote.Worker.Owner == owner })
+	})
+	// An even share is one job in three.
+	const minJobCount, jobsPerVote = 50, 20
+	if c.simulation.counters["VotesBehindDownSeats"] += uint64(voteCount); len(rivalJobs) >= minJobCount && voteCount < len(rivalJobs)/jobsPerVote {
+		c.addViolation(ConcernService, "the workers of owner %d certified %d of %d jobs of its rivals while its seat was down", owner, voteCount, len(rivalJobs))
+	}
+}
+
+// checkVerdict takes the verdict of an honest worker on an honest relay's offer.
+func (c *checker) checkVerdict(w *worker, peer *record.Endpoint, verdict relayprotocol.Verdict) {
+	if c.isServiceRun && verdict != relayprotocol.Accepted && verdict != relayprotocol.Busy {
+		c.addViolation(ConcernService, "%s answers an offer of %v with the verdict %d", w.label, peer.Worker, verdict)
+	}
+}
