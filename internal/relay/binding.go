@@ -104,7 +104,7 @@ func (r *Relay) completeBinding(j *job) {
 		}
 	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
-	case r.awaitsProposal(j):
+	case len(j.runs) == 0 && r.awaitsLog(j), r.awaitsProposal(j):
 	case r.addRuns(j, record.VoteQuorum-len(j.runs), maxLeniency):
 		workers := j.listWorkers()
 		for index, open := range j.runs {

@@ -24,7 +24,8 @@ const (
 
 // carriage is a job's exchange with the seats.
 type carriage struct {
-	isSent bool
+	isSent      bool
+	firstSentAt time.Duration
 	// submission is nil if the job had its ack before it came here.
 	submission *payload.Submission
 	expiryMs   uint64
@@ -76,6 +77,8 @@ func (r *Relay) startCarriage(j *job) {
 		}
 	}
 	j.isSent, j.expiryMs, j.expiresAt = true, logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime
+	r.isLogBehind() // It trims the list.
+	j.firstSentAt, r.backlog.unacked = r.now, append(r.backlog.unacked, j)
 	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
 	r.reviewCarriers()
 	r.awaitProof(j)
@@ -218,7 +221,9 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)
 	}
-	r.reviewJob(j)
+	if r.reviewJob(j); answer.Kind != deviceprotocol.AnswerOutcome {
+		r.advanceBacklog()
+	}
 }
 
 // handleAck makes the job's runs those of the log, which may have repaired them or taken those of another relay.

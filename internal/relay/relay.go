@@ -78,6 +78,7 @@ type Relay struct {
 	delays   delayTable
 	carriers carriers
 	balancer balancer
+	backlog  backlog
 }
 
 // Stats counts a Relay's events.
@@ -92,6 +93,9 @@ type job struct {
 	hasEnded bool
 	// expiresAt ends the job, in whatever state.
 	expiresAt time.Duration
+	// backlogDueAt is 0 unless the job waits for the log to catch up, which it does once.
+	backlogDueAt   time.Duration
+	hasLeftBacklog bool
 	binding
 	voting
 	carriage

@@ -419,3 +419,17 @@ func TestRelayWithoutItsSeatsSumsMovesNoDevice(t *testing.T) {
 	require.Len(t, p.runUntilIdle(), jobCount)
 	require.Empty(t, p.moveTargets)
 }
+
+func TestNewJobsWaitWhileTheLogIsBehind(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.stalledUntil = p.now + batchLifetime - 100*time.Millisecond
+		p.schedule(maxLogDelay+100*time.Millisecond, func() {
+			offerCount := p.offerCount
+			p.schedule(time.Second, func() { require.Equal(t, offerCount, p.offerCount) })
+		})
+		p.submitSteadily(jobCount)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, jobCount)
+		require.Less(t, latencies[jobCount*2/5], maxTimelyLatency)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
@@ -203,4 +204,15 @@ func TestUnlistedRunAsksForItsProofAndThenExpires(t *testing.T) {
 	require.Equal(t, []Effect{DropRun{offer.RequestDigest}}, r.takeEffects())
 	r.HandleTick(r.now + IdleOfferTimeout)
 	require.Equal(t, []any{0, [record.OwnerCount]ownerRuns{}}, []any{len(r.runs) + len(r.byDigest), r.owners})
+}
+
+func TestRunDoesNotOvertakeItsOwnersWaitingRuns(t *testing.T) {
+	r := newReplicaTest(t, 1)
+	for index := range byte(20) {
+		r.queue.Push(slots.Entry[record.Digest]{Run: record.Digest{index}, Owner: 1, Class: priority.BestEffort, Cost: time.Second})
+	}
+	r.queue.Schedule(r.now, func(record.Digest) {}, func(record.Digest) {})
+	require.Equal(t, priority.Guaranteed, r.relay.Directory.GetPriority(1).Class)
+	require.Equal(t, relayprotocol.Full, r.sendOffer(r.newOffer(1, 100, true)))
+	require.Equal(t, relayprotocol.Accepted, r.sendOffer(r.newOffer(2, 100, false)))
 }

@@ -34,7 +34,7 @@ func (r *Relay) updateTimer(j *job) {
 		return
 	}
 	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.proposal.dueAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
+		j.wakeAt = getEarliest(j.expiresAt, j.backlogDueAt, j.getUnbindAt(), j.proposal.dueAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
 		for _, open := range j.runs {
 			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
 		}
@@ -69,7 +69,7 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 		switch {
 		case j.hasEnded:
 			r.removeJob(j)
-		case isDue(j.expiresAt):
+		case isDue(j.expiresAt), isDue(j.backlogDueAt):
 			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))
 		case isDue(j.getUnbindAt()):
 			r.deferBinding(j)
@@ -80,7 +80,7 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 		}
 		r.reviewJob(j)
 	}
-	if isDue(r.delays.reportAt) {
+	if r.advanceBacklog(); isDue(r.delays.reportAt) {
 		r.reportDelays()
 	}
 }
@@ -91,6 +91,8 @@ func (j *job) describeTimeout() string {
 		return "no seat has sent the outcome"
 	case j.isSent:
 		return "no seat has logged the request"
+	case j.backlogDueAt != 0:
+		return "the log is behind"
 	}
 	return "the input has not arrived"
 }

@@ -10,9 +10,20 @@ import (
 // One slot in minSpareDivisor is taken to be left for a lower class, since the runs of a higher one end, and old runs rise.
 const minSpareDivisor = 8
 
+// LimitClass returns the class of a new run of owner, which overtakes none of that owner's waiting runs. In overload the log's
+// class alternates, since each owner gets about its share. Workers would otherwise accept far more than they can serve.
+func (q *Queue[T]) LimitClass(owner record.Owner, class priority.Class) priority.Class {
+	for lower := class + 1; lower < priority.ClassCount; lower++ {
+		if len(q.classes[lower][owner].waiting) > 0 {
+			class = lower
+		}
+	}
+	return class
+}
+
 // EstimateWait implements relay.Slots.
 func (q *Queue[T]) EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool) {
-	weight := float64(max(share, 1))
+	class, weight := q.LimitClass(owner, class), float64(max(share, 1))
 	spareCount, totalWeight, runCount := q.slotCount, weight, pendingCount
 	for higher := range class + 1 {
 		for other := range q.classes[higher] {
