@@ -28,8 +28,9 @@ const (
 type binding struct {
 	runs     []*run
 	proposal proposal
-	// busyWorkers have replied Busy. failedWorkers have given another refusal, or none in time.
-	busyWorkers, failedWorkers []record.WorkerID
+	// busyWorkers have replied Busy, and failedWorkers with another refusal. silentWorkers have not replied in time, and may be asked again.
+	busyWorkers, failedWorkers, silentWorkers []record.WorkerID
+	silenceCount                              int
 	// fullOwners have replied Full.
 	fullOwners [record.OwnerCount]bool
 	// isDeferred is true while the job waits without replicas for its input, for that of an earlier job, or for an ack that it has had before.
@@ -105,7 +106,7 @@ func (r *Relay) completeBinding(j *job) {
 	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
 	case len(j.runs) == 0 && r.awaitsLog(j), r.awaitsProposal(j):
-	case r.addRuns(j, record.VoteQuorum-len(j.runs), maxLeniency):
+	case r.addFirstRuns(j):
 		workers := j.listWorkers()
 		for index, open := range j.runs {
 			if open.hasStaleList = index < earlierCount && !open.isAccepted; !open.hasStaleList {
@@ -138,6 +139,21 @@ func (b *binding) listWorkers() []record.WorkerID {
 	return workers
 }
 
+// addFirstRuns reports whether j has its three runs. It turns to suspects only if the other owners are gone, not if they are slow or full.
+func (r *Relay) addFirstRuns(j *job) bool {
+	if r.addRuns(j, record.VoteQuorum-len(j.runs), 1) {
+		return true
+	}
+	if len(j.silentWorkers) > 0 && j.silenceCount < record.MaxFaultyOwners*maxTimeoutDoublings {
+		j.silentWorkers = nil
+	}
+	lastLeniency := maxLeniency
+	if countTrue(j.fullOwners[:]) > 0 {
+		lastLeniency = 1
+	}
+	return r.addRuns(j, record.VoteQuorum-len(j.runs), lastLeniency)
+}
+
 // addRuns appends up to count runs on further owners, and reports whether it found that many.
 func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 	expectedCount, mayQueue := len(j.runs)+count, countOwners(j.busyWorkers) >= record.VoteQuorum || r.now < r.binder.busyUntil
@@ -155,9 +171,9 @@ func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 }
 
 func (r *Relay) addRun(j *job, endpoint record.Endpoint, mayQueue bool) *run {
-	timeout := r.binder.replyDelay.getTimeout() << min(len(j.failedWorkers)/record.MaxFaultyOwners, maxTimeoutDoublings)
+	timeout := r.binder.replyDelay.getTimeout() << min(j.silenceCount/record.MaxFaultyOwners, maxTimeoutDoublings)
 	added := &run{Endpoint: endpoint, offeredAt: r.now, replyDueAt: r.now + timeout, mayQueue: mayQueue}
-	added.isDoubtful = !r.isOwn(added) && r.delays.isDoubtful(endpoint.Worker.Owner)
+	added.isDoubtful = !r.isOwn(added) && (r.delays.isDoubtful(endpoint.Worker.Owner) || r.Directory.isSuspect(endpoint.Worker.Owner))
 	j.runs = append(j.runs, added)
 	return added
 }
@@ -189,6 +205,7 @@ func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessa
 		}
 	default:
 		j.fullOwners[offered.Worker.Owner] = j.fullOwners[offered.Worker.Owner] || reply.Verdict == relayprotocol.Full
+		j.failedWorkers = append(j.failedWorkers, offered.Worker)
 		r.failOffer(j, offered)
 	}
 }
@@ -228,10 +245,18 @@ func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage
 	}
 }
 
+// recordSilence raises the timeout for all jobs if three owners have exceeded it, since a reply after the timeout gives no sample.
+func (r *Relay) recordSilence(j *job, offered *run) {
+	r.binder.findWorker(offered.Worker).avoidedUntil = r.now + avoidanceTimeout
+	j.silentWorkers, j.silenceCount = append(j.silentWorkers, offered.Worker), j.silenceCount+1
+	if estimate := &r.binder.replyDelay; countOwners(j.silentWorkers) >= record.VoteQuorum {
+		estimate.mean = max(estimate.mean, min(r.now-offered.offeredAt, maxBindingAge))
+	}
+}
+
 // failOffer removes a run that was refused or got no reply, unless the log has named it.
 func (r *Relay) failOffer(j *job, offered *run) {
 	r.recordDelay(offered.Worker, 0, r.now-offered.offeredAt)
-	j.failedWorkers = append(j.failedWorkers, offered.Worker)
 	if offered.isLate, offered.replyDueAt = true, 0; offered.proof == nil {
 		j.runs = slices.DeleteFunc(j.runs, func(open *run) bool { return open == offered })
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	minProofTimeout = 25 * time.Millisecond
-	// stallInterval spaces the replacements while no seat delivers. One of three seats is honest and timely, so the log
+	// stallInterval spaces the replacements while no seat delivers. One of three rivals is honest and timely, so the log
 	// itself is then slow, and further copies would only slow it more.
 	stallInterval = time.Second
 	// returnInterval spaces the returns to the own seat, whose proofs need no verification.
@@ -165,7 +165,18 @@ func (r *Relay) replaceLateCarriers() {
 			c.ownLag = max(c.ownLag, maxOwnLag) // A return needs new probes.
 		}
 		r.replaceCarriers()
+	} else if c.provenAt <= c.replacedAt && c.countActiveRivals() == record.MaxFaultyOwners {
+		r.startRace(r.listCandidates(1)) // The own seat may be down, and both others may lie.
 	}
+}
+
+func (c *carriers) countActiveRivals() (count int) {
+	for seat := range c.iterateActive {
+		if seat != c.own {
+			count++
+		}
+	}
+	return count
 }
 
 // replaceCarriers activates record.MaxFaultyOwners other seats. The replaced ones keep what they have, and may still answer. The own seat stays in the race.

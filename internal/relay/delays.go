@@ -21,9 +21,6 @@ const (
 	delayMemory = 2 * time.Second
 	// priorRunCount runs at its owner's delay are added to those of a worker, and as many without a delay for that owner's mean.
 	priorRunCount = 4
-	// An owner is doubtful at doubtFactor times the usual delay, until its runs have faded below minDoubtfulRunCount.
-	doubtFactor         = 2
-	minDoubtfulRunCount = 1e-6
 	// maxDelaySample keeps one long job from excluding a worker for long.
 	maxDelaySample = 500 * time.Millisecond
 )
@@ -41,7 +38,7 @@ func (p *Pool) Add(observations ...relayprotocol.Observation) {
 	for _, added := range observations {
 		if sum, isKnown := p.sums[added.Worker]; isKnown || len(p.sums) < relayprotocol.MaxObservations {
 			p.sums[added.Worker] = relayprotocol.Observation{
-				Worker: added.Worker, RunCount: sum.RunCount + added.RunCount, DelayMicroseconds: sum.DelayMicroseconds + added.DelayMicroseconds,
+				Worker: added.Worker, RunCount: sum.RunCount + added.RunCount, DelayMicroseconds: sum.DelayMicroseconds + min(added.DelayMicroseconds, math.MaxUint32-sum.DelayMicroseconds),
 			}
 		}
 	}
@@ -119,20 +116,12 @@ func (t *delayTable) findWorker(id record.WorkerID) *delaySum {
 	return findOrAppend(&t.owners[id.Owner].workers, int(id.Index))
 }
 
-// isDoubtful reports whether the owner's last runs were far later than the median owner's, however long ago. A job that tries such an owner again gets a hedge at once.
-func (t *delayTable) isDoubtful(owner record.Owner) bool {
-	var means [record.OwnerCount]float64
-	for index := range means {
-		means[index] = t.owners[index].total.delay / max(t.owners[index].total.runCount, minDoubtfulRunCount)
-	}
-	mean := means[owner]
-	slices.Sort(means[:])
-	return mean > doubtFactor*means[record.OwnerCount/2]+float64(minVoteTimeout)
-}
-
 // recordDelay counts a run once, with its transfer. Its other delays, and those of failed offers, have a runCount of 0.
 func (r *Relay) recordDelay(id record.WorkerID, runCount uint32, delay time.Duration) {
-	observation := relayprotocol.Observation{Worker: id, RunCount: runCount, DelayMicroseconds: uint32(min(delay, maxDelaySample).Microseconds())}
+	r.recordObservation(relayprotocol.Observation{Worker: id, RunCount: runCount, DelayMicroseconds: uint32(min(delay, maxDelaySample).Microseconds())})
+}
+
+func (r *Relay) recordObservation(observation relayprotocol.Observation) {
 	r.delays.addObservation(r.now, observation)
 	if r.delays.unreported.Add(observation); r.delays.reportAt == 0 {
 		r.delays.reportAt = r.now + ReportInterval
@@ -142,6 +131,7 @@ func (r *Relay) recordDelay(id record.WorkerID, runCount uint32, delay time.Dura
 func (r *Relay) reportDelays() {
 	r.delays.reportAt = 0
 	r.emit(SendToSeat{Seat: r.Directory.owner, Observations: r.delays.unreported.TakeSums()})
+	r.reviewDoubts()
 }
 
 // HandleObservations takes the sums from the own seat. They repeat this relay's own, which so count twice.
@@ -152,4 +142,6 @@ func (r *Relay) HandleObservations(now time.Duration, observations relayprotocol
 			r.delays.addObservation(now, added)
 		}
 	}
+	r.now = now
+	r.reviewDoubts()
 }

@@ -82,3 +82,6 @@ func (d *Directory) FindDeviceKey(device record.DeviceID) (key record.PublicKey)
 func (d *Directory) GetPriority(deviceOwner record.Owner) relayprotocol.Priority {
 	return d.view.Priorities[deviceOwner]
 }
+
+// isSuspect reports whether the log avoids the workers of owner for this worker's owner.
+func (d *Directory) isSuspect(owner record.Owner) bool { return d.view.Owners[d.owner].Suspects[owner] }

@@ -34,6 +34,8 @@ type hedger struct {
 	// inputLag is that of an empty input, and voteLag the time by which a run exceeds the job's shortest.
 	inputLag, voteLag delayEstimate
 	debt              float64
+	// isDoubtful is that of the last reviewDoubts.
+	isDoubtful [record.OwnerCount]bool
 }
 
 func newHedger() hedger {
@@ -75,12 +77,14 @@ func (r *Relay) handleVote(j *job, voter *run, vote *payload.Vote) {
 	}
 	r.measureRun(j, voter, 0)
 	voter.hasVoted = true
-	r.queueVote(j, vote)
+	if r.queueVote(j, vote); j.countMatchingVotes() < len(j.votes) {
+		r.findForgers(j)
+	}
 }
 
 // closeRun follows the end of j. A doubtful run that is missing then has delayed nothing, but counts as if it had.
 func (r *Relay) closeRun(j *job, open *run) {
-	if open.isLate && !open.hasVoted && !open.isShadow && len(j.hedges) > 0 && r.now-j.boundAt < 4*(j.runDuration+r.hedger.voteLag.getTimeout()+minInputTimeout) {
+	if (open.isLate || open.isDoubtful) && !open.hasVoted && !open.isShadow && len(j.hedges) > 0 && r.now-j.boundAt < 4*(j.runDuration+r.hedger.voteLag.getTimeout()+minInputTimeout) {
 		r.hedger.debt = max(r.hedger.debt-1, 0)
 	}
 	if open.isDoubtful {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -130,4 +131,23 @@ func TestJobsPassTwoOwnersThatOverstateTheirWaits(t *testing.T) {
 		p.submitSteadily(jobCount)
 		require.Less(t, p.runUntilIdle()[jobCount-1], maxTimelyLatency)
 	})
+}
+
+func TestOneForgedVoteHedgesTheOwnersOpenRuns(t *testing.T) {
+	p := newPort(t, 1)
+	p.relay.HandleObservations(p.now, relayprotocol.Observations{{Worker: record.WorkerID{Owner: 2}, RunCount: 5000}})
+	p.getWorker = func(id record.WorkerID) workerModel { return workerModel{forges: isLiar(id)} }
+	var later []*modelJob
+	for index := range 25 {
+		p.schedule(time.Duration(index)*time.Millisecond, func() {
+			if j := p.submit("a", 0); index >= 15 {
+				later = append(later, j)
+			}
+		})
+	}
+	p.runUntilIdle()
+	require.Positive(t, p.relay.GetStats().Hedges)
+	for _, j := range later {
+		require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(j.loggedWorkers), isLiar)), record.VoteQuorum)
+	}
 }

@@ -41,6 +41,7 @@ type modelJob struct {
 	// acceptedBy and holders have accepted the job, and have its input.
 	acceptedBy, holders     map[record.WorkerID]bool
 	ack                     *record.Ack
+	releaseCounts           map[record.WorkerID]int
 	loggedWorkers           []record.WorkerID
 	voters                  map[record.Owner]bool
 	answers                 []deviceprotocol.AnswerKind
@@ -50,9 +51,9 @@ type modelJob struct {
 // workerModel is how a worker treats the jobs that it has accepted. The zero value is honest and timely.
 type workerModel struct {
 	// inputDelay slows the transfers to and from it, and forwardingDelay only the latter.
-	inputDelay, forwardingDelay       time.Duration
-	withholdsVotes, withholdsReceipts bool
-	forgesOutputs                     bool
+	inputDelay, forwardingDelay               time.Duration
+	withholdsVotes, withholdsReceipts, forges bool
+	forgesOutputs                             bool
 }
 
 type timedEvent struct {
@@ -77,6 +78,8 @@ type port struct {
 	// getWorker may be nil.
 	getWorker  func(record.WorkerID) workerModel
 	inputBytes uint32
+	// replyDelay is that of other owners.
+	replyDelay time.Duration
 	isAcked    bool
 	// sentInputCount counts the relay's own transfers.
 	sentInputCount int
@@ -129,7 +132,7 @@ func (p *port) getHopDelay() time.Duration {
 // submit starts the next job of device now. Its input takes uploadDuration.
 func (p *port) submit(device string, uploadDuration time.Duration) *modelJob {
 	p.sentSequences[device]++
-	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, holders: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
+	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, releaseCounts: map[record.WorkerID]int{}, holders: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
 	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes}
 	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: j}
 	p.jobs[j.RequestDigest], j.IsAcked = j, p.isAcked
@@ -215,17 +218,22 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 		return
 	case relayprotocol.PeerRelease:
 		delete(j.acceptedBy, peer.Worker)
+		j.releaseCounts[peer.Worker]++
 		return
 	}
 	if p.offerCount++; p.getVerdict != nil && !j.acceptedBy[peer.Worker] {
 		verdict = p.getVerdict(peer.Worker, message)
 	}
-	isNew := !j.acceptedBy[peer.Worker]
+	isNew, releaseCount := !j.acceptedBy[peer.Worker], j.releaseCounts[peer.Worker]
 	if j.acceptedBy[peer.Worker] = verdict.IsAcceptance(); verdict == 0 {
 		return
 	}
 	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Verdict: verdict, HasInput: j.holders[peer.Worker]}
-	p.schedule(p.getHopDelay(), func() { p.relay.HandlePeerMessage(p.now, peer.TLSKey, reply) })
+	p.schedule(p.getHopDelay()+time.Duration(min(peer.Worker.Owner, 1))*p.replyDelay, func() {
+		if j.releaseCounts[peer.Worker] == releaseCount { // The model drops the reply to an offer that was withdrawn.
+			p.relay.HandlePeerMessage(p.now, peer.TLSKey, reply)
+		}
+	})
 	if isNew && reply.HasInput {
 		p.startRun(j, peer.Worker)
 	}
@@ -271,6 +279,9 @@ func (p *port) startRun(j *modelJob, id record.WorkerID) {
 	p.runCounts[id.Owner]++
 	vote := &payload.Vote{Vote: record.Vote{RequestDigest: j.RequestDigest, Worker: id, Output: []byte("output")}, Key: newEndpoint(id).TLSKey}
 	if p.getWorkerModel(id).forgesOutputs {
+		vote.Output = []byte("forged")
+	}
+	if p.getWorkerModel(id).forges {
 		vote.Output = []byte("forged")
 	}
 	p.schedule(runDuration+p.getHopDelay(), func() {

@@ -80,13 +80,13 @@ func TestRelayReturnsToItsOwnSeat(t *testing.T) {
 	})
 }
 
-func TestStalledLogGetsAtMostThreeCopies(t *testing.T) {
+func TestStalledLogGetsAtMostFourCopies(t *testing.T) {
 	forEachSeed(t, func(p *port) {
 		const stalledJobCount = 50
 		p.stalledUntil = p.now + 900*time.Millisecond
 		p.submitSteadily(stalledJobCount)
 		require.Len(t, p.runUntilIdle(), stalledJobCount)
-		require.LessOrEqual(t, p.countSubmissions(), record.VoteQuorum*stalledJobCount)
+		require.LessOrEqual(t, p.countSubmissions(), (1+record.VoteQuorum)*stalledJobCount)
 	})
 }
 
@@ -405,7 +405,7 @@ func TestEarlyOutcomeWithoutAnAckChangesNothing(t *testing.T) {
 // Three seats are faulty, so a race without the present carrier could have no honest one.
 func TestRivalCarrierStaysInItsRaces(t *testing.T) {
 	forEachSeed(t, func(p *port) {
-		p.seats[0].isSilent, p.seats[3].isSilent, p.seats[4].isSilent = true, true, true
+		p.seats[0].isSilent, p.seats[1].isSilent, p.seats[2].isSilent = true, true, true
 		p.submitSteadily(5 * jobCount)
 		require.Less(t, p.runUntilIdle()[5*jobCount-1], 200*time.Millisecond)
 	})
@@ -431,5 +431,15 @@ func TestNewJobsWaitWhileTheLogIsBehind(t *testing.T) {
 		latencies := p.runUntilIdle()
 		require.Len(t, latencies, jobCount)
 		require.Less(t, latencies[jobCount*2/5], maxTimelyLatency)
+	})
+}
+
+func TestDistantFleetGetsEveryJob(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		p.replyDelay = 200 * time.Millisecond
+		p.submitSteadily(jobCount)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, jobCount)
+		require.Less(t, latencies[jobCount*3/4], p.replyDelay+maxTimelyLatency)
 	})
 }

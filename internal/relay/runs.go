@@ -82,7 +82,7 @@ func (r *Relay) expireRuns(j *job) {
 		switch dueAt := r.getDueAt(j, open); {
 		case dueAt == 0 || dueAt > r.now:
 		case !open.isAccepted:
-			r.binder.findWorker(open.Worker).avoidedUntil = r.now + avoidanceTimeout
+			r.recordSilence(j, open)
 			if r.failOffer(j, open); open.proof == nil {
 				r.sendRelease(j, open)
 				index--

@@ -49,7 +49,7 @@ func hasSlots(view *placement.View, id record.WorkerID) bool {
 
 // excludeWorkers takes from view what j cannot use, and returns the owners that it has taken entirely.
 func (r *Relay) excludeWorkers(view *placement.View, j *job, includesBusy bool, leniency int) (isExcluded [record.OwnerCount]bool) {
-	excluded := j.failedWorkers
+	excluded := slices.Concat(j.failedWorkers, j.silentWorkers)
 	if !includesBusy {
 		excluded = slices.Concat(excluded, j.busyWorkers)
 	}
