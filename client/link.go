@@ -158,7 +158,7 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-idleTicker.C:
-			if idleTickCount++; idleTickCount == idleTickLimit {
+			if idleTickCount++; idleTickCount == idleTickLimit || idleTickCount > 1 && l.shard.hasRelayLinks() {
 				return errIdle
 			}
 		}

@@ -360,6 +360,9 @@ func TestConflictAtARelayIsResolvedAtTheSeats(t *testing.T) {
 			require.EqualValues(t, 6+index, f.collectJob(tracked.handle, tracked.job).JobID.Sequence)
 		}
 		require.EqualValues(t, 20, f.client.GetStats().RelayedAcks)
+		time.Sleep(90 * time.Second)
+		seatStats := f.Seats[0].Server.GetStats()
+		require.Zero(t, seatStats.AnonymousCount+seatStats.AuthenticatedCount)
 	})
 }
 

@@ -177,6 +177,13 @@ func (c *Client) isEpochCurrent() (isStated bool) {
 	return isStated && newest <= c.GetManifest().Epoch
 }
 
+// hasRelayLinks takes the mutex.
+func (s *shard) hasRelayLinks() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.relayPools[:], func(pool *relayPool) bool { return len(pool.listLinks()) > 0 })
+}
+
 // listLinks accepts a nil pool.
 func (p *relayPool) listLinks() []*sender.Link {
 	if p == nil {

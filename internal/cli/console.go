@@ -27,8 +27,8 @@ type console struct {
 	writeError atomic.Pointer[error]
 	// activeWriteCount counts the writes to either stream that have not returned.
 	activeWriteCount atomic.Int32
-	// hasPrinted is set by each write of a result.
-	hasPrinted atomic.Bool
+	// hasActivity is set by each write of a result, and by the progress of an upload.
+	hasActivity atomic.Bool
 }
 
 func newConsole(command *cobra.Command) *console {
@@ -66,13 +66,13 @@ func (c *console) writeText(stream io.Writer, text string) error {
 }
 
 func (c *console) writeStandardOutput(text string) error {
-	defer c.hasPrinted.Store(true)
+	defer c.hasActivity.Store(true)
 	return c.writeText(c.stdout, text)
 }
 
 // pollOutputActivity reports whether a write waits for its reader, or a result was printed since the last call.
 func (c *console) pollOutputActivity() bool {
-	return c.hasPrinted.Swap(false) || c.activeWriteCount.Load() > 0
+	return c.hasActivity.Swap(false) || c.activeWriteCount.Load() > 0
 }
 
 func (c *console) writeResult(text string) {

@@ -32,6 +32,9 @@ func newProgressObserver(out *console, m *manifest.Manifest) func(client.Event) 
 	return func(event client.Event) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if event.Kind == client.EventUpload {
+			out.hasActivity.Store(true)
+		}
 		due := time.Since(lastLineTime) >= progressInterval
 		switch {
 		case event.Kind == client.EventRenumbered:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -36,4 +37,14 @@ func TestLongAuditPrintsItsHeight(t *testing.T) {
 		}
 		require.Equal(t, "reading height 5\nreading height 10\n", stderr.String())
 	})
+}
+
+// An upload has no deadline, and may take longer than outboxStallTimeout.
+func TestOnlyUploadProgressKeepsACommandWaiting(t *testing.T) {
+	out := &console{stderr: io.Discard}
+	observe := newProgressObserver(out, testconsortium.New().Manifest)
+	observe(client.Event{Kind: client.EventRefusal, Refusal: new(client.RefusedError)})
+	require.False(t, out.pollOutputActivity())
+	observe(client.Event{Kind: client.EventUpload, UploadedBytes: 1, InputBytes: 2})
+	require.True(t, out.pollOutputActivity())
 }
