@@ -397,6 +397,17 @@ func TestInterruptedUploadResumesAtItsRelay(t *testing.T) {
 	}
 }
 
+// The input takes 50 s, or twice a deadline.
+func TestTricklingRelayFailsNoJob(t *testing.T) {
+	runWithRelays(t, func(_ *testing.T, f *fixture) {
+		link := f.newLink(100, 0)
+		for _, relay := range f.relays {
+			link.slowAddresses.Store(relay.Endpoint.Address, true)
+		}
+		f.finishLoad(f.startSizedLoad([]int{1_000_000, 1000}, 0, f.newDevice(link.newClient(client.Options{}), 0, "camera")))
+	})
+}
+
 func TestNextProcessResumesAnUpload(t *testing.T) {
 	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()

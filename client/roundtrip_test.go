@@ -33,8 +33,6 @@ type deviceLink struct {
 	roundTrip atomic.Int64
 	// slowAddresses holds the workers that read about 20 KB/s.
 	slowAddresses sync.Map
-	// The first slowSocketCount of the socketCount connections are as slow, whatever their address.
-	socketCount, slowSocketCount atomic.Int64
 }
 
 func (f *fixture) newLink(mbitPerSecond float64, roundTrip time.Duration) *deviceLink {
@@ -73,14 +71,13 @@ func (l *deviceLink) Dial(ctx context.Context, address string) (net.Conn, error)
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return limitedSocket{socket, l, address, l.socketCount.Add(1) - 1, ctx, cancel}, nil
+	return limitedSocket{socket, l, address, ctx, cancel}, nil
 }
 
 type limitedSocket struct {
 	net.Conn
 	link    *deviceLink
 	address string
-	index   int64
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelFunc
 }
@@ -96,7 +93,7 @@ func (s limitedSocket) Write(data []byte) (writtenBytes int, err error) {
 		return s.Conn.Write(data)
 	}
 	for packet := range slices.Chunk(data, linkPacketBytes) {
-		if _, slow := s.link.slowAddresses.Load(s.address); slow || s.index < s.link.slowSocketCount.Load() {
+		if _, slow := s.link.slowAddresses.Load(s.address); slow {
 			precisetimer.SleepUnlessCanceled(s.ctx, time.Duration(len(packet))*time.Second/20_000)
 		}
 		if err = s.link.limiter.WaitN(s.ctx, len(packet)); err == nil {
