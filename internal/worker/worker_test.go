@@ -3,6 +3,7 @@ package worker_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
@@ -104,6 +105,29 @@ func TestKernelFailureGivesDecline(t *testing.T) {
 		require.EqualValues(t, len(failures), runCount.Load())
 		m.sendTask(j, true)
 		j.requireOutputs(m)
+	})
+}
+
+func TestFalseDigestOfANamedInputIsRejectedWithoutARun(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		m, d := startFleet(t, 1)[0], newDevice(t)
+		for _, isHonest := range []bool{true, false} {
+			j := newJob(0, inlineBytes, nil, m)
+			parts := []record.NamedInput{{Name: "front", Digest: sha256.Sum256(j.input[:1]), Bytes: 1}, {Name: "back", Bytes: inlineBytes - 1}}
+			if isHonest {
+				parts[1].Digest = sha256.Sum256(j.input[1:])
+			}
+			var err error
+			j.Request.NamedInputs, err = record.NewNamedInputs(parts)
+			require.NoError(t, err)
+			j.Request.Nonce = record.Nonce{1}
+			j.RequestDigest = consortium.Manifest.ID().Hash(j.Request)
+			if d.requireUpload(j.assignTo(m), m); isHonest {
+				j.requireOutputs(m)
+			} else {
+				require.Contains(t, string(record.FindRejection(m.waitForReport(j, seatlink.ReportOutput).Output)), "the input back do not have the SHA-256")
+			}
+		}
 	})
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel/exact"
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel/ort"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 var usesAllClasses = flag.Bool("all-classes", false, "compare every emulated CPU class on all images, instead of two on the vectors")
@@ -55,7 +56,7 @@ func TestMain(m *testing.M) {
 func buildMobileNet(directory string) (err error) {
 	mobileNet = Options{
 		Name: "mobilenet", Version: 1, ModelPath: directory + "/model.onnx", LabelsPath: directory + "/labels.txt", ImageDirectory: directory + "/images", OutputDirectory: directory + "/kernel",
-		Mean: []float32{0.5}, StandardDeviation: []float32{0.25}, Precision: string(exact.Int8), MaxError: 0.5, Progress: io.Discard,
+		Mean: []float32{0.5}, StandardDeviation: []float32{0.25}, Precision: string(exact.Int8), MaxError: 0.5, MaxNamedInputs: 2, Progress: io.Discard,
 	}
 	model, _ := proto.Marshal(newMobileNet())
 	files := map[string][]byte{mobileNet.ModelPath: model, mobileNet.LabelsPath: []byte("\ufeff")}
@@ -204,6 +205,15 @@ func TestKernelPassesItsVectorsAndRejectsBadJobs(t *testing.T) {
 	require.Contains(t, runJob("", vector.Input[:len(vector.Input)/2]), `"error":`)
 	require.Contains(t, runJob("top=1", vector.Input), "takes no parameters")
 	require.Equal(t, vector.Output, runJob("", vector.Input))
+	other := bundle.KnownAnswers[1]
+	runNamedJob := func(leftInput []byte) string {
+		left, front := record.NamedInput{Name: "left", Bytes: uint32(len(leftInput))}, record.NamedInput{Name: "front", Bytes: uint32(len(vector.Input))}
+		output, err := pool.Run(t.Context(), &bundle.Kernel, "", slices.Concat(leftInput, vector.Input), left, front)
+		require.NoError(t, err)
+		return string(output)
+	}
+	require.Equal(t, fmt.Sprintf(`{"inputs":{"front":%s,"left":%s}}`, vector.Output, other.Output), runNamedJob(other.Input))
+	require.Contains(t, runNamedJob(nil), `"error":"input left: input is not a PNG or JPEG image"`)
 	require.NoError(t, pool.GetStats().RetriedFault)
 
 	var output struct {

@@ -11,9 +11,7 @@ import (
 
 // ListKernels returns the seat's catalog of users' kernels.
 func (s service) ListKernels(_ context.Context, request *devicev1.ListKernelsRequest) (*devicev1.ListKernelsResponse, error) {
-	if s.config.ListKernels == nil {
-		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this seat has no catalog"))
-	} else if response := s.config.ListKernels(request.GetIncludeOffers()); response != nil {
+	if response := s.config.ListKernels(request.GetIncludeOffers()); response != nil {
 		return response, nil
 	}
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("the seat is not ready"))

@@ -1,6 +1,7 @@
 package disagreement
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"testing"
 
@@ -69,6 +70,18 @@ func (l *testLog) runJob(kernelIndex int, outputs string) {
 
 func (l *testLog) getAgreement(kernelIndex int) *devicev1.KernelAgreement {
 	return l.ListKernels(l.manifest)[kernelIndex]
+}
+
+func TestVotesWithoutTheirLargeOutputsAreCompared(t *testing.T) {
+	l := newTestLog()
+	job := l.assignJob(0)
+	for owner := range record.OwnerCount {
+		output := []byte{byte(owner)}
+		vote := newVote(l.manifest.ID(), job, owner, output)
+		vote.Output = nil
+		l.ObserveEntry(l.manifest.ID(), &record.LedgerEntry{Records: []record.Record{vote}}, map[record.Digest]record.Digest{vote.Commitment: sha256.Sum256(output)})
+	}
+	require.True(t, l.getAgreement(0).HonestOwnersDisagree)
 }
 
 func TestTwoLiarsCannotBlameADeterministicKernel(t *testing.T) {

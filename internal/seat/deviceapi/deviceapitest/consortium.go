@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
@@ -61,7 +62,7 @@ func Start(t testing.TB, edits ...func(*manifest.Definition)) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput, ListRelays: seat.listRelays})
+		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput, ListRelays: seat.listRelays, ListKernels: seat.listKernels})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
 		seat.Server.HandleHTTP(http.HandlerFunc(seat.serveHTTP))
@@ -105,6 +106,8 @@ type Faults struct {
 	StatedRelays []record.Endpoint
 	// EpochProofs, if set, has the epoch proofs that the seat offers.
 	EpochProofs *manifest.Manifest
+	// Catalog is what the seat lists, after LookupDelay.
+	Catalog manifest.Catalog
 	// KeptInput is what the seat sends for any digest.
 	KeptInput []byte
 	// InputError is the result of every fetch of a kept input.
@@ -166,6 +169,12 @@ func (s *Seat) listRelays(owner record.Owner) ([]record.Endpoint, bool) {
 }
 
 // serveProofs discards the peer's proofs.
+func (s *Seat) listKernels(bool) *devicev1.ListKernelsResponse {
+	faults := s.getFaults()
+	time.Sleep(faults.LookupDelay)
+	return &devicev1.ListKernelsResponse{Catalog: codec.Append(nil, &faults.Catalog), Epoch: s.log.consortium.Manifest.GetLatest().Epoch}
+}
+
 func (s *Seat) serveProofs(ctx context.Context, conn *transport.Conn) {
 	_, _ = epochs.ExchangeProofs(ctx, conn, cmp.Or(s.getFaults().EpochProofs, s.log.consortium.Manifest).Fork(), epochs.Hello{})
 }
