@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -189,12 +191,20 @@ func (c *Client) ListKernels(ctx context.Context) ([]KernelVersion, error) {
 				return noGrace
 			}
 		}
+		if unimplemented := slices.DeleteFunc(slices.Clone(replies), func(current reply[[]KernelVersion]) bool {
+			return connect.CodeOf(current.err) != connect.CodeUnimplemented
+		}); len(unimplemented) >= record.Quorum {
+			return noGrace
+		}
 		return unlimitedGrace
 	})
-	if err == nil && confirmed == nil {
-		err = fmt.Errorf("%d seats sent a list of kernels, but no %d the same", len(listValues(replies)), record.VoteQuorum)
+	if err != nil || confirmed != nil {
+		return confirmed, err
 	}
-	return confirmed, err
+	for _, current := range replies {
+		err = cmp.Or(err, current.err)
+	}
+	return nil, fmt.Errorf("%d seats listed the kernels, but it takes %d that agree: %w", len(listValues(replies)), record.VoteQuorum, cmp.Or(err, context.Cause(ctx), ErrInconclusive))
 }
 
 func (c *Client) convertKernelVersions(stated []*devicev1.KernelVersion) []KernelVersion {

@@ -59,6 +59,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [cold-chain-accounting](cold-chain-accounting.md) | Accounting for every row and cell of a temperature log. |
 | [user-kernels](user-kernels.md) | Running users' programs, and keeping their faults from other jobs. |
 | [one-answer](one-answer.md) | Comparing CPU classes, blaming a kernel despite liars, exact ONNX graphs, and the pool of processes. |
+| [model-releases](model-releases.md) | Approvals in the log instead of amendments, the default version, and taking a large output into the log once. |
 | [input-transfers](input-transfers.md) | The cost and roofline of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
 | [bytes-in-flight](bytes-in-flight.md) | Placing and admitting by the load of links. |
