@@ -203,10 +203,10 @@ func (p *relayPool) discoverRelays() {
 
 func (h *Handle) sendToRelay(effect sender.SendRequest) {
 	d := h.device
+	h.recordStep(jobtrace.RequestSent)
 	message := relayMessage{kind: relayprotocol.DeviceResubmit, tag: effect.Tag, device: d, subject: subject{h.request, h.digest}}
 	if message.needsAuthorization = d.relay.authorizedLink != effect.Link; !effect.IsAcked {
 		message.kind = relayprotocol.DeviceSubmit
-		h.recordStep(jobtrace.RequestSent)
 		d.shard.stats.Submissions++
 	}
 	getRelayLink(effect.Link).queueMessage(message)

@@ -180,6 +180,9 @@ func computePath(job *tracedJob) *criticalPath {
 	if start == nil || end == nil {
 		return nil
 	}
+	if acked := job.findFirst(jobtrace.Acked, nil); acked != nil { // Only the lab's probes submit to a seat after that.
+		job.steps = slices.DeleteFunc(slices.Clone(job.steps), func(s step) bool { return s.kind == jobtrace.Admitted && isAtSeat(&s) && s.timeNs > acked.timeNs })
+	}
 	p := &criticalPath{tracedJob: job, reachedNs: start.timeNs, endNs: end.timeNs, total: time.Duration(end.timeNs - start.timeNs)}
 	p.added = p.total - job.cost
 	p.endPhase(phaseSDK, job.findFirst(jobtrace.RequestSent, nil))

@@ -179,7 +179,7 @@ func TestDetoursOfARelayedJob(t *testing.T) {
 		"refused offer and slow carrier": {
 			[]scriptedStep{
 				sent, admitted, {relay, jobtrace.OfferRefused, 20, 4}, {relay, jobtrace.TaskSent, 30, 3}, {relay, jobtrace.Bound, 4900, 3},
-				{relay, jobtrace.SentToCarrier, 4901, 0}, {relay, jobtrace.SentToCarrier, 4950, 1},
+				{relay, jobtrace.SentToCarrier, 4901, 0}, {relay, jobtrace.SentToCarrier, 4950, 1}, {device, jobtrace.Acked, 5000, 0}, {"seat:2", jobtrace.Admitted, 5100, 0},
 			},
 			map[phase]time.Duration{phaseAdmission: 10, phaseTask: 4890, phaseUpload: 100}, []string{detourRefusedOffer, detourCarrierChange},
 		},

@@ -140,9 +140,11 @@ func (s caseSeed) listDeviceCases() []HardCase {
 func (s caseSeed) listRelayCases() []HardCase {
 	const killOffset, targetMs = shortDuration / 2, 250
 	kill := newFault(faults.Kill, faults.Target{Kind: faults.TargetWorker, Owner: victimOwner}, killOffset, shortDuration-killOffset)
+	// A shared client would have one relay, which the kill might miss.
+	flags := slices.Concat(largeFleet, []string{"--clients", "per-device"})
 	return []HardCase{{
-		Name: "relay-death", writeTrace: s.generateTrace("peak", portRate, shortDuration, 0),
-		reference: replay{flags: largeFleet}, trial: replay{flags: largeFleet, faults: []faults.Fault{kill}},
+		Name: "relay-death", writeTrace: s.generateTrace("peak", portRate, shortDuration, 1000),
+		reference: replay{flags: flags}, trial: replay{flags: flags, faults: []faults.Fault{kill}},
 		computeFigures: func(r *Results) []Figure {
 			whole, beyondLostRun := measureInterruptedJobs(r, killOffset)
 			return []Figure{
