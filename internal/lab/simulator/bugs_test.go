@@ -1,6 +1,6 @@
 package simulator
 
-// patch replaces the only occurrence of old in a file of the module.
+// patch replaces the only occurrence of old in a file of the module. With an empty old, it adds the file.
 type patch struct{ file, old, new string }
 
 // removeStallTwins removes the allowance that would end the halts of two other bugs.

@@ -18,11 +18,15 @@ import (
 
 var (
 	plantsBugs       = flag.Bool("planted", false, "run TestPlantedBugsAreCaught, which builds the simulator once per bug")
-	expectedConcerns = flag.String("expected-concerns", "", "the comma-separated concerns of TestExpectedViolations")
-	usesAmendments   = flag.Bool("amendments", false, "make TestExpectedViolations cross epochs")
+	expectedConcerns = flag.String("expected-concerns", "", "the concerns of TestExpectedViolations, separated by semicolons")
+	expectedRun      = flag.String("expected-run", "seats", "the kind of run of TestExpectedViolations")
 )
 
-const maxPlantedSeeds = 2000
+const (
+	maxPlantedSeeds = 2000
+	// bugVariable is the environment variable that selects one of pathBugs.
+	bugVariable = "PLANTED_BUG"
+)
 
 // maxSeedsByBug replaces maxPlantedSeeds for the bugs that only a rare attack triggers.
 var maxSeedsByBug = map[string]int{"suspended blocks relayed": 5000, "slow range peer kept": 5000, "any awaited twin kept": 5000, "any twin linked": 5000}
@@ -36,18 +40,67 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for index, bug := range slices.Concat(plantedBugs, plantedEpochBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			var concerns []string
-			for _, concern := range bug.concerns {
-				concerns = append(concerns, string(concern))
+			run := "seats"
+			if index >= len(plantedBugs) {
+				run = "amendments"
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, bug.patches), "-vet=off", "-v", "-timeout=30m",
-				"-run", "TestExpectedViolations", ".", "-expected-concerns", strings.Join(concerns, ","), fmt.Sprint("-amendments=", index >= len(plantedBugs)),
-				"-seeds", strconv.Itoa(cmp.Or(maxSeedsByBug[bug.name], maxPlantedSeeds))).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			require.Contains(t, string(output), "--- PASS: TestExpectedViolations")
-			t.Logf("%s", output)
+			requireViolations(t, buildSimulator(t, bug.patches), bug.name, run, bug.concerns...)
 		})
 	}
+	t.Run("path", func(t *testing.T) {
+		t.Parallel()
+		binaryPath := buildSimulator(t, listPathPatches())
+		for _, bug := range pathBugs {
+			t.Run(bug.name, func(t *testing.T) {
+				t.Parallel()
+				requireViolations(t, binaryPath, bug.name, bug.run, bug.concern)
+			})
+		}
+	})
+}
+
+// TestPlantedBugsApply finds a patch that the product has outgrown, without a build.
+func TestPlantedBugsApply(t *testing.T) {
+	writeOverlay(t, listPathPatches())
+	for _, bug := range slices.Concat(plantedBugs, plantedEpochBugs) {
+		writeOverlay(t, bug.patches)
+	}
+}
+
+// listPathPatches returns those of all pathBugs, with a file for each patched package that defines isPlanted.
+func listPathPatches() (patches []patch) {
+	for _, bug := range pathBugs {
+		directory := filepath.Dir(bug.patch.file)
+		definition := patch{file: filepath.Join(directory, "planted.go")}
+		definition.new = fmt.Sprintf("package %s\nimport \"os\"\nfunc isPlanted(name string) bool { return os.Getenv(%q) == name }", filepath.Base(directory), bugVariable)
+		if !slices.Contains(patches, definition) {
+			patches = append(patches, definition)
+		}
+		patches = append(patches, patch{bug.patch.file, bug.patch.old, strings.ReplaceAll(bug.patch.new, "$", strconv.Quote(bug.name))})
+	}
+	return patches
+}
+
+// buildSimulator returns the path of this package's test binary, built with patches.
+func buildSimulator(t *testing.T, patches []patch) string {
+	binaryPath := filepath.Join(t.TempDir(), "simulator.test")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binaryPath, "-overlay", writeOverlay(t, patches), "-vet=off", ".").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binaryPath
+}
+
+func requireViolations(t *testing.T, binaryPath, bugName, run string, concerns ...Concern) {
+	arguments := []string{"-test.v", "-test.run", "TestExpectedViolations", "-expected-run", run, "-seeds", strconv.Itoa(cmp.Or(maxSeedsByBug[bugName], maxPlantedSeeds))}
+	var names []string
+	for _, concern := range concerns {
+		names = append(names, string(concern))
+	}
+	command := exec.CommandContext(t.Context(), binaryPath, append(arguments, "-expected-concerns", strings.Join(names, ";"))...)
+	command.Env = append(os.Environ(), bugVariable+"="+bugName)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: TestExpectedViolations")
+	t.Logf("%s", output)
 }
 
 // writeOverlay returns the path of a file for the -overlay flag of go build.
@@ -60,8 +113,11 @@ func writeOverlay(t *testing.T, patches []patch) string {
 		if !isPatched {
 			sourcePath = originalPath
 		}
-		source, err := os.ReadFile(sourcePath)
-		require.NoError(t, err)
+		var source []byte
+		if change.old != "" {
+			source, err = os.ReadFile(sourcePath)
+			require.NoError(t, err)
+		}
 		require.Equal(t, 1, strings.Count(string(source), change.old), "occurrences of %q in %s", change.old, change.file)
 		replacements[originalPath] = filepath.Join(directory, strings.ReplaceAll(change.file, "/", "_"))
 		require.NoError(t, os.WriteFile(replacements[originalPath], []byte(strings.Replace(string(source), change.old, change.new, 1)), 0o600))
@@ -78,12 +134,8 @@ func TestExpectedViolations(t *testing.T) {
 	if *expectedConcerns == "" {
 		t.Skip("TestPlantedBugsAreCaught runs this test")
 	}
-	concerns, firstSeeds := strings.Split(*expectedConcerns, ","), map[Concern]uint64{}
-	run := Run
-	if *usesAmendments {
-		run = RunWithAmendments
-	}
-	runSeeds(run, 1, *seedCount, func(seed uint64, result Result) bool {
+	concerns, firstSeeds := strings.Split(*expectedConcerns, ";"), map[Concern]uint64{}
+	runSeeds(runs[*expectedRun], 1, *seedCount, func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			if slices.Contains(concerns, string(violation.Concern)) {
 				firstSeeds[violation.Concern] = min(cmp.Or(firstSeeds[violation.Concern], seed), seed)

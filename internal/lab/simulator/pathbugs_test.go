@@ -1,0 +1,51 @@
+package simulator
+
+// pathBug is planted in a state machine of a job's path. All share one build, so the new text of patch asks isPlanted for its name.
+type pathBug struct {
+	name string
+	// run is a key of runs.
+	run     string
+	concern Concern
+	patch   patch
+}
+
+var pathBugs = []pathBug{
+	{"relay drops a job without an answer", "path", ConcernSilence, patch{
+		"internal/relay/devices.go", "r.answerDevice(next, later)", "if !isPlanted($) { r.answerDevice(next, later) }",
+	}},
+	{"relay answers under its own tag", "service", ConcernDeviceView, patch{
+		"internal/relay/devices.go", "r.emit(AnswerDevice{j.Subscriber.Link, answer})", "if isPlanted($) { answer.Tag = j.getTag() }; r.emit(AnswerDevice{j.Subscriber.Link, answer})",
+	}},
+	{"relay keeps the subscribers of ended jobs", "path", ConcernLeak, patch{
+		"internal/relay/relay.go", "delete(r.bySubscriber, j.Subscriber)", "if !isPlanted($) { delete(r.bySubscriber, j.Subscriber) }",
+	}},
+	{"relay never leaves its own seat", "service", ConcernService, patch{
+		"internal/relay/carriers.go", "func (r *Relay) replaceCarriers() {", "func (r *Relay) replaceCarriers() { if isPlanted($) { return }",
+	}},
+	{"replica gives unlimited credit", "path", ConcernUnloggedWork, patch{
+		"internal/relay/credit.go", "return c.debts[owner] < c.limit", "return isPlanted($) || c.debts[owner] < c.limit",
+	}},
+	{"replica repays a run that has voted", "path", ConcernUnloggedWork, patch{
+		"internal/relay/replica.go", "case !known.holdsCredit || known.vote != nil:", `case isPlanted($) && known.holdsCredit:
+			p.credit.repay(known.request, computePrice(known.request))
+		case !known.holdsCredit || known.vote != nil:`,
+	}},
+	{"replica takes no proof from a relay", "service", ConcernService, patch{
+		"internal/relay/replica.go", "isAwaited := known != nil &&", "isAwaited := !isPlanted($) && known != nil &&",
+	}},
+	{"replica gives no vote to its seat", "path", ConcernJobFailure, patch{
+		"internal/relay/replica.go", "p.emit(ReportVote{vote.RequestDigest})", "if !isPlanted($) { p.emit(ReportVote{vote.RequestDigest}) }",
+	}},
+	{"carrier proposes without a check", "path", ConcernStanding, patch{
+		"internal/seat/carrier/carrier.go", `return errors.New("the delivery has an invalid signature")`, `if !isPlanted($) { return errors.New("the delivery has an invalid signature") }`,
+	}},
+	{"sender never turns to the seats for an outcome", "path", ConcernDeadline, patch{
+		"internal/sender/sender.go", "s.emit(Escalate{j})", "if !isPlanted($) { s.emit(Escalate{j}) }",
+	}},
+	{"sender does not send a refused request again", "path", ConcernProgress, patch{
+		"internal/sender/flow.go", "func (d *Device) handleTimer(s *Sender) {", "func (d *Device) handleTimer(s *Sender) { if isPlanted($) { return }",
+	}},
+	{"sender counts canceled requests as open", "path", ConcernLeak, patch{
+		"internal/sender/flow.go", "s.emit(Cancel{j.link, j.tag})", "s.emit(Cancel{j.link, j.tag}); if isPlanted($) { j.link.unackedCount++ }",
+	}},
+}
