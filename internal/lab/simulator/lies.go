@@ -106,7 +106,17 @@ func (c lyingCarrier) EditClock(clock *relayprotocol.Clock) {
 	}
 }
 
+// FilterEarlyProofs is called in the order of a map, so falsifyEarlyProofs draws the lies.
 func (c lyingCarrier) FilterEarlyProofs(*earlyproof.Message) bool { return true }
+
+// falsifyEarlyProofs takes each frame of the carrier.
+func (t *seat) falsifyEarlyProofs(message any) {
+	s := t.simulation
+	if early, isEarly := message.(*earlyproof.Message); isEarly && s.drawLie(t.owner, lieFalseProofs) {
+		shuffleElements(s, early.RequestDigests)
+		*drawElement(s, &early.Signature[0], &early.Checkpoint.RecordsRoot[0], new(byte)) ^= 1
+	}
+}
 
 func (t *seat) repeatVotes(votes []payload.Vote) []payload.Vote {
 	if len(votes) > 0 && t.simulation.drawLie(t.owner, lieRepeatedVotes) {

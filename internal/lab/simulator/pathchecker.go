@@ -28,6 +28,14 @@ type pathChecker struct {
 	copies       map[record.Digest][]*worker
 	usages       []*usage
 	isServiceRun bool
+	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.
+	accepted       []acceptedRecord
+	acceptedHeight uint64
+}
+
+type acceptedRecord struct {
+	job    *job
+	record record.Record
 }
 
 // jobHistory is what the checker knows of a job at its device.
@@ -48,21 +56,32 @@ type usage struct {
 
 func (c *checker) observeAck(j *job, ack *record.Ack) {
 	c.simulation.counters["Acks"]++
-	if logged := c.jobs.logged[j.request.JobID]; logged == nil || logged.digest != j.digest || !reflect.DeepEqual(logged.getAssignment(), ack.Record) {
-		c.addViolation(ConcernDeviceView, "the ack of job %v is not in the final log", j.request.JobID)
-	}
+	c.addAcceptedRecord(j, ack.Record, &ack.Inclusion)
 }
 
 // observeEnd takes the outcome of j, or nil for a proven conflict.
 func (c *checker) observeEnd(j *job, certificate *record.Certificate) {
-	logged := c.jobs.logged[j.request.JobID]
 	switch j.history.endedAt = c.simulation.now; {
 	case (certificate == nil) != j.isConflicting:
 		c.addViolation(ConcernDeviceView, "job %v ended with the certificate %v, and isConflicting is %v", j.request.JobID, certificate, j.isConflicting)
 	case certificate == nil:
 		c.simulation.counters["Conflicts"]++
-	case !reflect.DeepEqual(logged.outcome, certificate.Outcome.Record):
-		c.addViolation(ConcernDeviceView, "the outcome of job %v is not that of the final log", j.request.JobID)
+	default:
+		c.addAcceptedRecord(j, certificate.Outcome.Record, &certificate.Outcome.Inclusion)
+	}
+}
+
+func (c *checker) addAcceptedRecord(j *job, item record.Record, inclusion *record.Inclusion) {
+	c.accepted, c.acceptedHeight = append(c.accepted, acceptedRecord{j, item}), max(c.acceptedHeight, inclusion.Checkpoint.Checkpoint.Height)
+}
+
+// checkAcceptedRecords follows the convergence of the seats, since a relay can assemble a proof before any of them has it.
+func (c *checker) checkAcceptedRecords() {
+	for _, accepted := range c.accepted {
+		logged := c.jobs.loggedByDigest[accepted.job.digest]
+		if logged == nil || !reflect.DeepEqual(accepted.record, logged.getAssignment()) && !reflect.DeepEqual(accepted.record, logged.outcome) {
+			c.addViolation(ConcernDeviceView, "the final log lacks the %T that the device has for job %v", accepted.record, accepted.job.request.JobID)
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (s *simulation) countWaitingTime() {
 func (s *simulation) drawPathWorkload() workloadShape {
 	return workloadShape{
 		minWorkerCount: drawElement(s, 1, 2, 2), maxWorkerCount: drawElement(s, 2, maxWorkersPerOwner),
-		slotCount: drawElement(s, 1, 2, 4), spareCount: drawElement(s, 0, 0, 0, 1), minUplinkRate: 4e6, resubmissionProbability: 0.2,
+		slotCount: drawElement(s, 1, 2, 4), spareCount: drawElement[uint8](s, 0, 0, 0, 1), minUplinkRate: 4e6, resubmissionProbability: 0.2,
 		maxLatency: drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
 		costsMs:    drawElement(s, []uint32{50}, []uint32{50, 50, 50, 200}, []uint32{50, 100, 200, 500}, []uint32{50, 50, 50, 50, 50, 2000}),
 		inputSizes: drawElement(s, []uint32{1000}, []uint32{200_000}, []uint32{1000, 1000, 200_000, 200_000, 1_000_000}),
@@ -92,5 +92,6 @@ func (s *simulation) runPathFaults() {
 	s.runFor(max(injector.recoveryTime-s.now, 0))
 	injector.endFaults()
 	s.requireConvergence(pathConvergenceTimeout)
+	s.requireRecovery()
 	s.requireNoLeak()
 }

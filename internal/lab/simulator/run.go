@@ -96,12 +96,13 @@ func (s *simulation) requireConvergence(timeout time.Duration) {
 	var targetHeight uint64
 	for deadline := s.now + timeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
 		if targetHeight == 0 && jobs.countOpenJobs() == 0 && (!s.hasAmendments || s.consortium.Manifest.GetLatest().Epoch > 0) {
-			targetHeight = uint64(len(s.checker.finalCheckpoints))
+			targetHeight = max(uint64(len(s.checker.finalCheckpoints)), s.checker.acceptedHeight)
 		}
 		if targetHeight != 0 && !slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
 			status := member.process.core.GetStatus()
 			return !status.CaughtUp || status.Recovering || member.disk.ledgerHeight < targetHeight || member.disk.walEpoch < s.consortium.Manifest.GetLatest().Epoch
 		}) {
+			s.checker.checkAcceptedRecords()
 			return
 		}
 		if len(s.checker.violations) > 0 && s.now > deadline-timeout*3/4 {

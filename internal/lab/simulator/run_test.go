@@ -70,7 +70,7 @@ func TestAmendmentSeeds(t *testing.T) {
 // TestPathSeeds runs a sixteenth as many seeds.
 func TestPathSeeds(t *testing.T) {
 	counters := []string{
-		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
+		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "EarlyProofs", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
 		"Refusals", "RelayFailovers", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
 	}
 	for _, injected := range pathFaults {

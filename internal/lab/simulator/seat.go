@@ -145,6 +145,9 @@ func (t *seat) drainCollector() {
 			}
 		}
 	}
+	for _, signed := range output.Signed {
+		t.carrier.PublishSignature(signed.Entry, signed.Signature)
+	}
 	for _, send := range output.Sends {
 		t.sendCheckpoints(send.Peer, send.Message)
 	}

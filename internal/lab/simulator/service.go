@@ -13,6 +13,9 @@ import (
 // maxServiceDelay is what a job may take beyond three times its cost. Two liars can each make it wait for one run.
 const maxServiceDelay = 1500 * time.Millisecond
 
+// maxRecoveryDelay replaces that after faults. Workers may have died unnoticed, and a device may still use the seats.
+const maxRecoveryDelay = 2500 * time.Millisecond
+
 // RunService simulates one seed in which every honest owner must be served promptly, through its relays.
 func RunService(seed uint64) Result { return runSeed(seed, (*simulation).runService) }
 
@@ -44,7 +47,7 @@ func (s *simulation) runService() {
 	for s.runFor(warmUpDuration + loadDuration - s.now); s.workload.countOpenJobs() > 0 && s.now < warmUpDuration+loadDuration+outcomeDeadline; {
 		s.runFor(waitingInterval)
 	}
-	s.checker.checkService()
+	s.checker.checkService(s.workload.jobs, maxServiceDelay)
 	if hasOutage {
 		s.checker.checkWorkerUse(downSeat.owner, s.checker.jobs.loggedInOrder[firstIndex:])
 	}
@@ -52,16 +55,29 @@ func (s *simulation) runService() {
 	s.requireConvergence(convergenceTimeout)
 }
 
-func (c *checker) checkService() {
-	for _, j := range c.simulation.workload.jobs {
+// requireRecovery submits a few small jobs after the faults and their backlog, which must have left nothing that delays those.
+func (s *simulation) requireRecovery() {
+	w := s.workload
+	w.costsMs, w.inputSizes, w.resubmissionProbability = []uint32{50}, []uint32{1000, 100_000}, 0
+	firstIndex := len(w.jobs)
+	for range 12 {
+		w.submitJobs(1)
+		s.runFor(50 * time.Millisecond)
+	}
+	s.requireConvergence(pathConvergenceTimeout)
+	s.checker.checkService(w.jobs[firstIndex:], maxRecoveryDelay)
+}
+
+func (c *checker) checkService(jobs []*job, maxDelay time.Duration) {
+	for _, j := range jobs {
 		if !j.isPromised() || j.device.client.usesSeats {
 			continue
 		}
 		delay := j.history.endedAt - j.history.submittedAt - 3*time.Duration(j.request.CostMs)*time.Millisecond
-		if delay > maxServiceDelay/4 {
+		if delay > maxDelay/4 {
 			c.simulation.counters["DelayedJobs"]++
 		}
-		if !j.hasEnded || delay > maxServiceDelay || j.history.wasAtSeats {
+		if !j.hasEnded || delay > maxDelay || c.isServiceRun && j.history.wasAtSeats {
 			c.addViolation(ConcernService, "job %v (%x) has the history %+v", j.request.JobID, j.digest[:4], j.history)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -35,11 +36,13 @@ type workerHost struct {
 type worker struct {
 	*workerHost
 	program
-	uploader uploader
-	relay    *relay.Relay
-	replica  *relay.Replica
-	slots    *slots.Queue[*task]
-	timerAt  time.Duration
+	uploader  uploader
+	relay     *relay.Relay
+	replica   *relay.Replica
+	slots     *slots.Queue[*task]
+	timerAt   time.Duration
+	distance  earlyproof.DistanceMeter
+	assembler *earlyproof.Assembler
 
 	// tasks is in the order of creation.
 	tasks                []*task
@@ -53,6 +56,8 @@ type worker struct {
 type carrierConnection struct {
 	socket *socket
 	queue  []relay.SendToSeat
+	// probeTime is that of the probe which awaits its echo, or 0.
+	probeTime time.Duration
 }
 
 // channel is the connection of a client. digests holds its requests that lack a final answer, by tag.
@@ -73,9 +78,9 @@ func (h *workerHost) start() {
 	policy, err := placement.New(placement.NameLoadAware, placement.Options{Seed: s.random.Uint64()})
 	requireNoError(err)
 	w := &worker{workerHost: h, relay: relay.New(h.owner, h.publicKey, policy), slots: slots.New[*task](h.slotCount)}
-	w.replica, w.relay.SpareCount = relay.NewReplica(w.relay, w.slots, h.slotCount), s.workload.spareCount
+	w.replica = relay.NewReplica(w.relay, w.slots, h.slotCount)
 	w.uploader = uploader{program: &w.program, key: h.publicKey, peers: map[record.PublicKey]*socket{}}
-	h.process, w.acceptSocket = w, w.acceptConnection
+	h.process, w.acceptSocket, w.assembler = w, w.acceptConnection, earlyproof.NewAssembler(s.consortium.Manifest)
 	w.startProgram(&h.host, w.performEffects)
 	w.maintainSeatLink()
 	if !s.isHonest(h.owner) {
@@ -106,10 +111,13 @@ func (w *worker) maintainSeatLink() {
 func (w *worker) maintainCarrier(seat record.Owner) {
 	connection := &w.carriers[seat]
 	connection.socket = w.dialSeat(seat, carrierGreeting{w.workerHost}, func(message any) { w.applySeatMessage(seat, message) }, func() {
-		connection.queue = nil
+		connection.queue, connection.probeTime = nil, 0
 		w.relay.HandleDisconnect(w.getUptime(), seat)
 	}, func() { w.maintainCarrier(seat) })
 	connection.socket.enableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
+	if w.assembler.ResetSeat(seat); w.distance.IsDistant() {
+		w.queueDelivery(relay.SendToSeat{Seat: seat})
+	}
 }
 
 func (w *worker) connectRivalSeats() {
@@ -132,6 +140,12 @@ func (w *worker) applySeatMessage(seat record.Owner, message any) {
 		for index := range answers {
 			w.relay.HandleAnswer(now, seat, &answers[index])
 		}
+	case *earlyproof.Message:
+		w.handleEarlyProofs(seat, message)
+	case *relayprotocol.Echo:
+		w.handleEcho(seat)
+	case *relayprotocol.PlacementSettings:
+		w.relay.SetPlacement(message)
 	case *relayprotocol.Clock:
 		w.relay.HandleClock(now, seat, message.TimeMs)
 	case *relayprotocol.Fleet:
@@ -159,6 +173,7 @@ func (w *worker) queueDelivery(message relay.SendToSeat) {
 		const maxMessageBytes = 512
 		for messages := range slices.Chunk(connection.queue, min(s.limits.PayloadBytes, maxPayloadBytes)/maxMessageBytes) {
 			for _, delivery := range relay.BuildDeliveries(w.publicKey, messages) {
+				w.addProbe(message.Seat, delivery)
 				if w.falsifyDelivery(delivery); delivery.Batch != nil {
 					delivery.Batch.SignFor(s.consortium.Manifest.ID(), w.key, message.Seat)
 				}

@@ -40,7 +40,8 @@ type workload struct {
 type workloadShape struct {
 	// Each owner has from minWorkerCount to maxWorkerCount workers.
 	minWorkerCount, maxWorkerCount int
-	slotCount, spareCount          int
+	slotCount                      int
+	spareCount                     uint8
 	// clientOwners has an element for each client.
 	clientOwners []record.Owner
 	// maxLatency limits that of each host.
