@@ -23,11 +23,12 @@ type host struct {
 	isOff   bool
 }
 
-func (h *host) applySlowdown(duration time.Duration) time.Duration {
-	if h.simulation.now < h.slowUntil {
-		return duration * h.slowdown
+// applySlowdown returns how long something of duration takes from startTime on.
+func (h *host) applySlowdown(startTime, duration time.Duration) time.Duration {
+	if startTime >= h.slowUntil {
+		return duration
 	}
-	return duration
+	return min(duration*h.slowdown, h.slowUntil-startTime+duration)
 }
 
 // cut blocks the frames from one host to another until endTime.

@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/record"
@@ -28,7 +29,8 @@ type jobChecker struct {
 
 // loggedJob is what the final entries hold of one job.
 type loggedJob struct {
-	digest record.Digest
+	digest     record.Digest
+	assignedAt time.Duration
 	// proofs are the answers with its ack, its extensions and its outcome, in the order of the log.
 	proofs []deviceprotocol.Answer
 	// workers lists the replicas that those name.
@@ -88,7 +90,7 @@ func (j *jobChecker) addJob(ack *record.Ack) {
 	if j.logged[request.JobID] == nil {
 		added := &loggedJob{digest: j.checker.simulation.consortium.Manifest.ID().Hash(request), workers: slices.Clone(ack.Record.Replicas)}
 		j.checker.simulation.trace("logged: assignment(%x) by seat %d, %v", added.digest[:4], ack.Record.EntrySeat, listWorkers(added.workers))
-		added.proofs = []deviceprotocol.Answer{{Kind: deviceprotocol.AnswerAck, Ack: ack}}
+		added.assignedAt, added.proofs = j.checker.simulation.now, []deviceprotocol.Answer{{Kind: deviceprotocol.AnswerAck, Ack: ack}}
 		j.logged[request.JobID], j.loggedByDigest[added.digest], j.loggedInOrder = added, added, append(j.loggedInOrder, added)
 	}
 }

@@ -24,10 +24,11 @@ const (
 )
 
 type pathChecker struct {
-	// copies lists, by request digest, the honest processes that have had the input since the log took the request.
-	copies       map[record.Digest][]*worker
-	usages       []*usage
-	isServiceRun bool
+	// copies lists, by request digest, the honest processes that have had the input.
+	copies           map[record.Digest][]*worker
+	usages           []*usage
+	isServiceRun     bool
+	longFaultEndTime time.Duration
 	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.
 	accepted       []acceptedRecord
 	acceptedHeight uint64
@@ -151,15 +152,15 @@ func (c *checker) observeInput(w *worker, t *task) {
 	}
 }
 
-// observeTaskEnd excuses a worker that drops an input unless the log has named it.
+// observeTaskEnd excuses a worker that drops an input before its seat has listed the job.
 func (c *checker) observeTaskEnd(w *worker, t *task) {
-	if logged := c.jobs.loggedByDigest[t.RequestDigest]; !logged.hasWorker(w.publicKey) {
+	if !t.isListed {
 		c.copies[t.RequestDigest] = slices.DeleteFunc(c.copies[t.RequestDigest], func(holder *worker) bool { return holder == w })
 	}
 }
 
 func (l *loggedJob) hasWorker(key record.PublicKey) bool {
-	return l.hasReplica(key) || l != nil && l.getAssignment().Relay != nil && l.getAssignment().Relay.TLSKey == key
+	return l.hasReplica(key) || l.getAssignment().Relay != nil && l.getAssignment().Relay.TLSKey == key
 }
 
 // checkFailure takes an outcome without a certified output.
@@ -170,7 +171,8 @@ func (c *checker) checkFailure(outcome *record.Outcome) {
 	copyCount := countMatches(c.copies[outcome.RequestDigest], func(holder *worker) bool {
 		return holder.isRunning() && c.jobs.logged[outcome.JobID].hasWorker(holder.publicKey)
 	})
-	if s.isHonest(outcome.JobID.Device.Owner) && (hasDevice || copyCount > 0) {
+	// A long fault can take the device or the workers away for most of a deadline.
+	if s.isHonest(outcome.JobID.Device.Owner) && c.jobs.logged[outcome.JobID].assignedAt >= c.longFaultEndTime && (hasDevice || copyCount > 0) {
 		c.addViolation(ConcernJobFailure, "job %v failed with status %v, with hasDevice %v and %d copies of its input", outcome.JobID, outcome.Status, hasDevice, copyCount)
 	}
 }

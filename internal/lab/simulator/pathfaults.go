@@ -7,8 +7,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// maxDeadWorkers leaves workers of three honest owners.
-const maxDeadWorkers = 2
+const (
+	// maxDeadWorkers leaves workers of three honest owners.
+	maxDeadWorkers = 2
+	// longFaultProbability gives about one run in five a fault that outlasts connections or a deadline.
+	longFaultProbability = 0.02
+)
 
 // pathFaults are those of clients, workers and their connections. All but deaths end by themselves.
 var pathFaults = []fault{
@@ -27,6 +31,12 @@ var pathFaults = []fault{
 
 // drawPathFaultDuration reaches beyond the timeouts of relays, senders and replicas.
 func (s *simulation) drawPathFaultDuration() time.Duration {
+	if s.drawChance(longFaultProbability) {
+		duration := s.drawDuration(10*time.Second, 45*time.Second)
+		s.checker.longFaultEndTime = max(s.checker.longFaultEndTime, s.now+duration)
+		s.counters["LongFaults"]++
+		return duration
+	}
 	return s.drawDuration(0, drawElement(s, 50*time.Millisecond, 500*time.Millisecond, 500*time.Millisecond, 3*time.Second, 7*time.Second))
 }
 

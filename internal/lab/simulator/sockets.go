@@ -67,8 +67,9 @@ func (k *socket) transmit(message any, byteCount int, delayCount time.Duration) 
 		return
 	}
 	s, local, remote := k.machine.simulation, k.machine, k.peer.machine
-	local.idleTime = max(local.idleTime, s.now) + local.applySlowdown(time.Duration(frameOverheadBytes+byteCount)*local.byteDuration)
-	delay := local.applySlowdown(local.latency) + remote.applySlowdown(remote.latency)
+	local.idleTime = max(local.idleTime, s.now)
+	local.idleTime += local.applySlowdown(local.idleTime, time.Duration(frameOverheadBytes+byteCount)*local.byteDuration)
+	delay := local.applySlowdown(s.now, local.latency) + remote.applySlowdown(s.now, remote.latency)
 	k.peer.addFrame(frame{local.idleTime + delayCount*delay + time.Duration(s.random.ExpFloat64()*float64(delay)/8), message})
 }
 

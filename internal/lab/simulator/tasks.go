@@ -206,7 +206,7 @@ func (w *worker) queueRun(t *task) {
 		return
 	}
 	s, cost := w.simulation, time.Duration(t.Request.CostMs)*time.Millisecond
-	t.run = &kernelRun{remaining: w.applySlowdown(s.drawDuration(cost, cost+cost/16)), usage: s.checker.addUsage(w, t)}
+	t.run = &kernelRun{remaining: w.applySlowdown(s.now, s.drawDuration(cost, cost+cost/16)), usage: s.checker.addUsage(w, t)}
 	w.slots.Push(slots.Entry[*task]{
 		Run: t, Owner: t.Request.JobID.Device.Owner, Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
 		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
