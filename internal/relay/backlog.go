@@ -36,7 +36,7 @@ func (r *Relay) awaitsLog(j *job) bool {
 // advanceBacklog follows each ack, and each end of a job without one.
 func (r *Relay) advanceBacklog() {
 	b := &r.backlog
-	for count := 0; len(b.waiting) > 0 && !r.isLogBehind() && (count < bindingsPerAck || len(b.unacked) == 0); {
+	for count := 0; !r.isLogBehind() && len(b.waiting) > 0 && (count < bindingsPerAck || len(b.unacked) == 0); {
 		j := b.waiting[0]
 		if b.waiting[0], b.waiting = nil, b.waiting[1:]; !j.hasEnded {
 			j.backlogDueAt, j.hasLeftBacklog = 0, true

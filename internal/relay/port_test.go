@@ -173,7 +173,7 @@ func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 		}
 	}
 	r := p.relay
-	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent)+len(r.refusals), "the relay keeps state of ended jobs")
+	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent)+len(r.refusals)+len(r.backlog.unacked)+len(r.backlog.waiting), "the relay keeps state of ended jobs")
 	for _, workers := range r.binder.workers {
 		require.False(p.t, slices.ContainsFunc(workers, func(known workerRecord) bool { return known.bytesInFlight != 0 }), "bytes stay in flight")
 	}
