@@ -229,6 +229,9 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 // handleAck makes the job's runs those of the log, which may have repaired them or taken those of another relay.
 func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
 	j.ack, j.ackAt, j.expiresAt, j.isDeferred = answer, r.now, r.now+outcomeTimeout, false
+	for seat := range j.seats {
+		j.seats[seat].hasDenied = false // That concerned the request, and the seat may still be needed for the votes.
+	}
 	r.answerDevice(j, *answer)
 	if j.IsAcked {
 		j.boundAt = r.now

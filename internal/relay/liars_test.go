@@ -67,3 +67,18 @@ func TestCarrierCannotHideTheEndOfAJobWithDifferentVotes(t *testing.T) {
 	require.Len(t, latencies, 1)
 	require.Less(t, latencies[0], 300*time.Millisecond)
 }
+
+// Seat 1 reports a gap, as after a predecessor that it has lost. Seat 2 logs the request, and then drops the votes.
+func TestDenialBeforeTheAckDoesNotKeepTheVotesFromThatSeat(t *testing.T) {
+	p := newPort(t, 1)
+	for _, seat := range []record.Owner{0, 3, 4, 5, 6} {
+		p.relay.HandleDisconnect(p.now, seat)
+	}
+	p.seats[1].isSilent, p.seats[2].dropsVotes = true, true
+	j := p.submit("a", 0)
+	p.schedule(commitDelay/2, func() {
+		p.relay.HandleAnswer(p.now, 1, &deviceprotocol.Answer{Kind: deviceprotocol.AnswerGap, Tag: p.relay.byDigest[j.RequestDigest].getTag()})
+		p.seats[1].isSilent = false
+	})
+	require.Len(t, p.runUntilIdle(), 1)
+}
