@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -176,10 +176,15 @@ type KernelOffer struct {
 
 // ListKernels returns the versions that can run, and the others that an owner has approved. record.VoteQuorum seats confirm the list.
 func (c *Client) ListKernels(ctx context.Context) ([]KernelVersion, error) {
+	// A seat of an earlier release gives a nil list.
 	var confirmed []KernelVersion
+	var isConfirmed bool
 	question := poll[[]KernelVersion]{seats: c.listSeats(0), isFinal: func([]KernelVersion) bool { return false }}
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]KernelVersion, error) {
 		response, err := seat.ListKernels(ctx, &devicev1.ListKernelsRequest{IncludeOffers: true})
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil, nil
+		}
 		return c.convertKernelVersions(response.GetVersions()), err
 	}
 	replies, err := question.run(ctx, c, func(replies []reply[[]KernelVersion]) time.Duration {
@@ -187,19 +192,16 @@ func (c *Client) ListKernels(ctx context.Context) ([]KernelVersion, error) {
 		for _, versions := range listValues(replies) {
 			key := fmt.Sprintf("%#v", versions)
 			if counts[key]++; counts[key] == record.VoteQuorum {
-				confirmed = versions
+				confirmed, isConfirmed = versions, true
 				return noGrace
 			}
-		}
-		if unimplemented := slices.DeleteFunc(slices.Clone(replies), func(current reply[[]KernelVersion]) bool {
-			return connect.CodeOf(current.err) != connect.CodeUnimplemented
-		}); len(unimplemented) >= record.Quorum {
-			return noGrace
 		}
 		return unlimitedGrace
 	})
 	if err != nil || confirmed != nil {
 		return confirmed, err
+	} else if isConfirmed {
+		return nil, errors.New("the seats run an earlier release, which has only the manifest's kernels and does not list them")
 	}
 	for _, current := range replies {
 		err = cmp.Or(err, current.err)
