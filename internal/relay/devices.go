@@ -106,13 +106,15 @@ func (r *Relay) countUnsentBefore(device record.DeviceID, sequence uint64) int {
 	return count
 }
 
-// dropAbandonedJobs ends the unsent jobs that the device of next has passed over since it reconnected.
+// dropAbandonedJobs ends the unsent jobs that the device of next has passed over since it reconnected. Their own connection may still seem open.
 func (r *Relay) dropAbandonedJobs(next *job) {
 	for device := next.getDevice(); len(r.unsent[device]) > 0; {
 		oldest := r.unsent[device][0]
-		if oldest.Subscriber.Link != nil || oldest.Request.JobID.Sequence > next.Request.JobID.Sequence {
+		isAbandoned := oldest.Subscriber.Link == nil || oldest.Subscriber.Link != next.Subscriber.Link && oldest.inputAt == 0
+		if !isAbandoned || oldest.Request.JobID.Sequence > next.Request.JobID.Sequence {
 			return
 		}
+		r.answerDevice(oldest, newRefusal(retryAfterMs, "a later request came on another connection"))
 		r.removeUnsent(device, 0, 1)
 		r.endJob(oldest)
 	}

@@ -82,3 +82,15 @@ func TestDenialBeforeTheAckDoesNotKeepTheVotesFromThatSeat(t *testing.T) {
 	})
 	require.Len(t, p.runUntilIdle(), 1)
 }
+
+// The device has lost its first connection during an upload, and no packet told the relay. Another relay has logged that job since.
+func TestJobOfAHalfOpenConnectionDoesNotBlockItsDevice(t *testing.T) {
+	p := newPort(t, 1)
+	stale := p.submit("a", time.Hour)
+	p.link, p.heads["a"] = 1, 1
+	var next *modelJob
+	p.schedule(time.Second, func() { next = p.submit("a", 0) })
+	require.Len(t, p.runUntilIdle(), 1)
+	require.Less(t, next.answeredAt-next.submittedAt, runDuration+maxTimelyLatency)
+	require.Equal(t, refusedOnly, stale.answers)
+}

@@ -88,6 +88,9 @@ type port struct {
 	provenWorkers  []record.WorkerID
 	moveTargets    []uint16
 	jobs           map[record.Digest]*modelJob
+	// link is the connection of the next job, and submitted is indexed by tag.
+	link      int
+	submitted []*modelJob
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
@@ -134,7 +137,8 @@ func (p *port) submit(device string, uploadDuration time.Duration) *modelJob {
 	p.sentSequences[device]++
 	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, releaseCounts: map[record.WorkerID]int{}, holders: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
 	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes}
-	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: j}
+	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: p.link, Tag: uint32(len(p.submitted))}
+	p.submitted = append(p.submitted, j)
 	p.jobs[j.RequestDigest], j.IsAcked = j, p.isAcked
 	p.relay.Submit(p.now, j.Submission)
 	p.schedule(uploadDuration, func() {
@@ -193,7 +197,7 @@ func (p *port) performEffect(effect Effect) {
 			p.moveTargets = append(p.moveTargets, effect.Answer.Relay.Worker.Index)
 			return
 		}
-		j := effect.Link.(*modelJob)
+		j := p.submitted[effect.Answer.Tag]
 		require.False(p.t, slices.ContainsFunc(j.answers, deviceprotocol.AnswerKind.IsFinal), "an answer follows the final one")
 		if kind := effect.Answer.Kind; kind != deviceprotocol.AnswerRefused {
 			require.Equal(p.t, kind == deviceprotocol.AnswerOutcome || kind == deviceprotocol.AnswerExtension, slices.Contains(j.answers, deviceprotocol.AnswerAck))

@@ -168,9 +168,12 @@ func TestSlowUploadHoldsNoReplicaAndKeepsTheOrder(t *testing.T) {
 
 func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
 	p := newPort(t, 1)
-	sent, canceled, later := p.submit("a", 0), p.submit("a", time.Minute), p.submit("a", 0)
+	sent := p.submit("a", 0)
+	p.relay.HandleInput(p.now, sent.RequestDigest)
+	p.link++
+	canceled, later := p.submit("a", time.Minute), p.submit("a", 0)
 	p.schedule(5*time.Millisecond, func() {
-		p.relay.Disconnect(p.now, sent)
+		p.relay.Disconnect(p.now, sent.Subscriber.Link)
 		p.relay.Cancel(p.now, canceled.Subscriber)
 	})
 	p.runUntilIdle()
@@ -344,10 +347,7 @@ func TestDisconnectedDeviceResumesOrPassesOverItsJobs(t *testing.T) {
 	for _, isResumed := range []bool{true, false} {
 		p := newPort(t, 1)
 		slow, next := p.submit("a", 20*time.Second), p.submit("a", 0)
-		p.schedule(time.Second, func() {
-			p.relay.Disconnect(p.now, slow)
-			p.relay.Disconnect(p.now, next)
-		})
+		p.schedule(time.Second, func() { p.relay.Disconnect(p.now, p.link) })
 		p.schedule(5*time.Second, func() {
 			if isResumed {
 				require.True(t, p.relay.Submit(p.now, slow.Submission))
