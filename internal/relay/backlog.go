@@ -17,12 +17,20 @@ type backlog struct {
 	unacked, waiting []*job
 }
 
-func (r *Relay) isLogBehind() bool {
-	b := &r.backlog
+// findOldestUnacked returns nil if every request has its ack.
+func (b *backlog) findOldestUnacked() *job {
 	for len(b.unacked) > 0 && (b.unacked[0].ack != nil || b.unacked[0].hasEnded) {
 		b.unacked[0], b.unacked = nil, b.unacked[1:]
 	}
-	return len(b.unacked) > 0 && r.now-b.unacked[0].firstSentAt >= maxLogDelay
+	if len(b.unacked) == 0 {
+		return nil
+	}
+	return b.unacked[0]
+}
+
+func (r *Relay) isLogBehind() bool {
+	oldest := r.backlog.findOldestUnacked()
+	return oldest != nil && r.now-oldest.firstSentAt >= maxLogDelay
 }
 
 // awaitsLog reports whether j, which has no run, must wait behind the log or behind the jobs that do.

@@ -61,6 +61,8 @@ type subscription struct {
 	hasDenied             bool
 	// hasAcked keeps a seat from repeating an old ack, which would count as a slow delivery.
 	hasAcked bool
+	// isTest marks the copy of testCarriers.
+	isTest bool
 }
 
 func (r *Relay) startCarriage(j *job) {
@@ -77,7 +79,7 @@ func (r *Relay) startCarriage(j *job) {
 		}
 	}
 	j.isSent, j.expiryMs, j.expiresAt = true, logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime
-	r.isLogBehind() // It trims the list.
+	r.backlog.findOldestUnacked() // It trims the list.
 	j.firstSentAt, r.backlog.unacked = r.now, append(r.backlog.unacked, j)
 	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
 	r.reviewCarriers()
@@ -102,34 +104,39 @@ func (j *job) newWatch() *relayprotocol.Watch {
 // sendToCarriers gives each active seat what it lacks of j, and reports whether one did not carry j yet.
 func (r *Relay) sendToCarriers(j *job) (hasNewSeat bool) {
 	for seat := range r.carriers.iterateActive {
-		sent := &j.seats[seat]
-		message := SendToSeat{
-			Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
-			Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
-		}
-		switch {
-		case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
-			continue
-		case sent.sentAt != 0:
-		case j.ack == nil && !j.IsAcked:
-			message.Submission = j.submission
-		default:
-			message.Watch = j.newWatch()
-		}
-		if message.Submission == nil {
-			logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
-			message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
-		}
-		if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
-			sent.sentAt, hasNewSeat = r.now, true
-			if j.sentCount++; j.sentCount > 1 {
-				r.carriers.copyDebt++
-			}
-		}
-		message.Relay = r.Directory.lastID
-		r.emit(message)
+		hasNewSeat = r.sendToSeat(j, seat) || hasNewSeat
 	}
 	return hasNewSeat
+}
+
+func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
+	sent := &j.seats[seat]
+	message := SendToSeat{
+		Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
+		Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
+	}
+	switch {
+	case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
+		return false
+	case sent.sentAt != 0:
+	case j.ack == nil && !j.IsAcked:
+		message.Submission = j.submission
+	default:
+		message.Watch = j.newWatch()
+	}
+	if message.Submission == nil {
+		logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
+		message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
+	}
+	if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
+		sent.sentAt, isNew = r.now, true
+		if j.sentCount++; j.sentCount > 1 {
+			r.carriers.copyDebt++
+		}
+	}
+	message.Relay = r.Directory.lastID
+	r.emit(message)
+	return isNew
 }
 
 func (r *Relay) closeCarriage(j *job) {
@@ -187,6 +194,7 @@ func (r *Relay) handleProofTimeout(j *job) {
 	if !r.sendToCarriers(j) {
 		j.timeoutCount++
 		r.replaceLateCarriers()
+		r.testCarriers()
 	}
 	r.awaitProof(j)
 }
@@ -209,7 +217,9 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 			r.carriers.recordDelivery(seat, sent.sentAt, now)
 		}
 		if j.ack == nil {
-			r.handleAck(j, new(*answer))
+			if r.handleAck(j, new(*answer)); sent.isTest && answer.Ack.Record.EntrySeat == seat {
+				r.switchCarrier(seat)
+			}
 		}
 		r.recordProbeAck(j, seat)
 	case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:

@@ -43,14 +43,15 @@ type carriers struct {
 	// ownLag is the mean time by which the own seat's acks follow a rival's.
 	ownLag, probedAt time.Duration
 	probeCount       int
-	// returnedAt is when the own seat last became active.
-	returnedAt time.Duration
+	// returnedAt is when the own seat last became active, and testedAt when testCarriers last sent a copy.
+	returnedAt, testedAt time.Duration
 }
 
 // offsetBias keeps a known offset positive. The log clock starts at 0 and loses time, so it can be below the relay's.
 const offsetBias = time.Duration(1 << 61)
 
 type carrier struct {
+	owner                 record.Owner
 	isConnected, isActive bool
 	// turnAt orders the seats for a race. It is the time of the seat's last one, or failurePenalty after its last failure.
 	turnAt time.Duration
@@ -59,7 +60,11 @@ type carrier struct {
 }
 
 func newCarriers(own record.Owner) carriers {
-	return carriers{own: own, proofDelay: delayEstimate{mean: 2 * minProofTimeout, minTimeout: minProofTimeout}}
+	created := carriers{own: own, proofDelay: delayEstimate{mean: 2 * minProofTimeout, minTimeout: minProofTimeout}}
+	for seat := range record.Owner(record.OwnerCount) {
+		created.seats[seat].owner = seat
+	}
+	return created
 }
 
 // iterateActive is an iter.Seq over the seats that get new requests and votes.
@@ -161,12 +166,45 @@ func (r *Relay) replaceLateCarriers() {
 	c := &r.carriers
 	c.repayCopies(r.now, 0)
 	if c.earlierCopyDebt == 0 && (c.provenAt > c.replacedAt || c.replacedAt == 0) || r.now-max(c.replacedAt, c.provenAt) >= stallInterval {
-		if c.seats[c.own].isActive {
-			c.ownLag = max(c.ownLag, maxOwnLag) // A return needs new probes.
-		}
 		r.replaceCarriers()
 	} else if c.provenAt <= c.replacedAt && c.countActiveRivals() == record.MaxFaultyOwners {
 		r.startRace(r.listCandidates(1)) // The own seat may be down, and both others may lie.
+	}
+}
+
+// testCarriers follows a timeout. A race copies all waiting jobs, so it has a budget, which a carrier could wait out. A copy
+// of only the oldest request needs none. If another seat has that logged first, the carriers are the cause and not the log.
+func (r *Relay) testCarriers() {
+	c, j := &r.carriers, r.backlog.findOldestUnacked()
+	if j == nil || j.submission == nil || j.timeoutCount == 0 || r.now-max(c.testedAt, c.racedAt) < c.proofDelay.getTimeout() {
+		return
+	}
+	for _, candidate := range r.listCandidates(record.OwnerCount) {
+		if j.sentCount <= record.VoteQuorum && r.sendToSeat(j, candidate.owner) {
+			j.seats[candidate.owner].isTest, c.testedAt, candidate.turnAt = true, r.now, max(candidate.turnAt, r.now)
+			return
+		}
+	}
+}
+
+// switchCarrier follows a test that seat has won.
+func (r *Relay) switchCarrier(seat record.Owner) {
+	c := &r.carriers
+	if c.seats[seat].isActive || !c.seats[seat].isConnected {
+		return
+	}
+	c.blameActiveSeats(r.now)
+	c.activateOnly(seat)
+	r.stats.CarrierChanges++
+	r.startRace(nil)
+}
+
+// blameActiveSeats puts them last in turn. A return to the own seat then needs new probes.
+func (c *carriers) blameActiveSeats(now time.Duration) {
+	for seat := range c.iterateActive {
+		if c.seats[seat].turnAt = now + failurePenalty; seat == c.own {
+			c.ownLag = max(c.ownLag, maxOwnLag)
+		}
 	}
 }
 
@@ -185,8 +223,9 @@ func (r *Relay) replaceCarriers() {
 	if len(candidates) == 0 {
 		return
 	}
+	c.blameActiveSeats(r.now)
 	for seat := range c.iterateActive {
-		c.seats[seat].isActive, c.seats[seat].turnAt = seat == c.own, r.now+failurePenalty
+		c.seats[seat].isActive = seat == c.own
 	}
 	c.replacedAt, c.earlierCopyDebt = r.now, c.copyDebt
 	r.stats.CarrierChanges++

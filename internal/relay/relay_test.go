@@ -443,3 +443,35 @@ func TestDistantFleetGetsEveryJob(t *testing.T) {
 		require.Less(t, latencies[jobCount*3/4], p.replyDelay+maxTimelyLatency)
 	})
 }
+
+// Each seat that becomes the carrier stops soon afterwards, while the earlier ones recover. That exceeds the budget for races.
+func TestCarrierCannotWaitOutTheBudgetForRaces(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		for step := range 12 {
+			p.schedule(time.Duration(step+1)*300*time.Millisecond, func() {
+				p.relay.carriers.copyDebt, p.relay.carriers.earlierCopyDebt = 100, 100
+				for index := range p.seats {
+					p.seats[index].extraDelay, p.seats[index].isSilent = 0, p.relay.carriers.seats[index].isActive
+				}
+			})
+		}
+		p.submitSteadily(jobCount)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, jobCount)
+		require.Less(t, latencies[jobCount-1], 300*time.Millisecond)
+	})
+}
+
+func TestIdleSiblingGetsDevicesBack(t *testing.T) {
+	for deviceCount, expected := range map[int][]uint16{1: nil, 3: {2}} {
+		p := newPort(t, 1)
+		for at := time.Duration(0); at < jobCount*10*time.Millisecond; at += 10 * time.Millisecond {
+			p.schedule(at, func() {
+				p.relay.HandleObservations(p.now, relayprotocol.Observations{{Worker: record.WorkerID{Index: 1}, RunCount: 2}, {Worker: record.WorkerID{Index: 3}, RunCount: 2}})
+				p.submit(string(rune('a'+p.random.IntN(deviceCount))), 0)
+			})
+		}
+		p.runUntilIdle()
+		require.Equal(t, expected, slices.Compact(p.moveTargets))
+	}
+}
