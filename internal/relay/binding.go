@@ -31,6 +31,8 @@ type binding struct {
 	// busyWorkers have replied Busy, and failedWorkers with another refusal. silentWorkers have not replied in time, and may be asked again.
 	busyWorkers, failedWorkers, silentWorkers []record.WorkerID
 	silenceCount                              int
+	// silences holds the longest timeout that each owner has exceeded.
+	silences [record.OwnerCount]time.Duration
 	// fullOwners have replied Full.
 	fullOwners [record.OwnerCount]bool
 	// isDeferred is true while the job waits without replicas for its input, for that of an earlier job, or for an ack that it has had before.
@@ -144,7 +146,7 @@ func (r *Relay) addFirstRuns(j *job) bool {
 	if r.addRuns(j, record.VoteQuorum-len(j.runs), 1) {
 		return true
 	}
-	if len(j.silentWorkers) > 0 && j.silenceCount < record.MaxFaultyOwners*maxTimeoutDoublings {
+	if j.silenceCount < countOwners(j.silentWorkers)*maxTimeoutDoublings && j.getHonestSilence() < maxBindingAge {
 		j.silentWorkers = nil
 	}
 	lastLeniency := maxLeniency
@@ -171,8 +173,7 @@ func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 }
 
 func (r *Relay) addRun(j *job, endpoint record.Endpoint, mayQueue bool) *run {
-	timeout := r.binder.replyDelay.getTimeout() << min(j.silenceCount/record.MaxFaultyOwners, maxTimeoutDoublings)
-	added := &run{Endpoint: endpoint, offeredAt: r.now, replyDueAt: r.now + timeout, mayQueue: mayQueue}
+	added := &run{Endpoint: endpoint, offeredAt: r.now, replyDueAt: r.now + r.binder.replyDelay.getTimeout(), mayQueue: mayQueue}
 	added.isDoubtful = !r.isOwn(added) && (r.delays.isDoubtful(endpoint.Worker.Owner) || r.Directory.isSuspect(endpoint.Worker.Owner))
 	j.runs = append(j.runs, added)
 	return added
@@ -245,13 +246,20 @@ func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage
 	}
 }
 
-// recordSilence raises the timeout for all jobs if three owners have exceeded it, since a reply after the timeout gives no sample.
+// recordSilence doubles the timeout for all jobs once three owners have exceeded it, since a reply after the timeout gives no sample. Two liars
+// cannot lengthen it.
 func (r *Relay) recordSilence(j *job, offered *run) {
 	r.binder.findWorker(offered.Worker).avoidedUntil = r.now + avoidanceTimeout
 	j.silentWorkers, j.silenceCount = append(j.silentWorkers, offered.Worker), j.silenceCount+1
-	if estimate := &r.binder.replyDelay; countOwners(j.silentWorkers) >= record.VoteQuorum {
-		estimate.mean = max(estimate.mean, min(r.now-offered.offeredAt, maxBindingAge))
-	}
+	j.silences[offered.Worker.Owner] = max(j.silences[offered.Worker.Owner], offered.replyDueAt-offered.offeredAt)
+	r.binder.replyDelay.mean = max(r.binder.replyDelay.mean, min(j.getHonestSilence(), maxBindingAge))
+}
+
+// getHonestSilence returns the longest timeout that three owners have exceeded.
+func (b *binding) getHonestSilence() time.Duration {
+	silences := b.silences
+	slices.Sort(silences[:])
+	return silences[record.OwnerCount-record.VoteQuorum]
 }
 
 // failOffer removes a run that was refused or got no reply, unless the log has named it.

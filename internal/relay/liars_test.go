@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -93,4 +94,27 @@ func TestJobOfAHalfOpenConnectionDoesNotBlockItsDevice(t *testing.T) {
 	require.Len(t, p.runUntilIdle(), 1)
 	require.Less(t, next.answeredAt-next.submittedAt, runDuration+maxTimelyLatency)
 	require.Equal(t, refusedOnly, stale.answers)
+}
+
+// One honest worker misses its timeout, as in a first handshake.
+func TestSilentOwnersCannotLengthenTheReplyTimeout(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		firstTimeout, hasMissed := p.relay.binder.replyDelay.getTimeout(), false
+		p.getVerdict = func(id record.WorkerID, _ *relayprotocol.PeerMessage) relayprotocol.Verdict {
+			require.LessOrEqual(t, p.relay.binder.replyDelay.mean, firstTimeout)
+			if id.Owner == 1 || id.Owner == 2 {
+				return 0
+			} else if id.Owner == 3 && !hasMissed {
+				hasMissed = true
+				return 0
+			}
+			return relayprotocol.Accepted
+		}
+		// The others come last.
+		p.relay.Directory.view.Owners[0].Suspects = [record.OwnerCount]bool{4: true, 5: true, 6: true}
+		p.submit("a", 0)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, 1)
+		require.Less(t, latencies[0], time.Second)
+	})
 }
