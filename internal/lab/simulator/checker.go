@@ -51,7 +51,7 @@ const (
 	ConcernJobFailure Concern = "no honest job fails"
 	// ConcernUnloggedWork: the slot time that an owner gets from a worker outside the log stays within its credit.
 	ConcernUnloggedWork Concern = "no unlogged work"
-	// ConcernStanding: no honest owner is penalized or charged with junk, and no carrier rejects an honest relay.
+	// ConcernStanding: no honest owner is charged with junk, or penalized unless its inputs were lost, and no carrier rejects an honest relay.
 	ConcernStanding Concern = "honest standing"
 	// ConcernService: without faults but liars and one dead seat, relays serve every honest owner promptly, and its workers are used.
 	ConcernService Concern = "service"
@@ -175,6 +175,7 @@ func (c *checker) observeSentCheckpoint(signed *record.SignedCheckpoint) {
 
 // observeEntry takes an entry that an honest seat computed, for the first time or after a restart.
 func (c *checker) observeEntry(seat record.Owner, entry *record.LedgerEntry) {
+	c.observeLostInputs(entry)
 	height := entry.Checkpoint.Height
 	if conflictsWithFirst(c.computedCheckpoints, height, entry.Checkpoint) {
 		c.addViolation(ConcernAgreement, "seat %d computed another checkpoint for height %d", seat, height)

@@ -29,6 +29,7 @@ type pathChecker struct {
 	usages           []*usage
 	isServiceRun     bool
 	longFaultEndTime time.Duration
+	hasLostInputs    [record.OwnerCount]bool
 	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.
 	accepted       []acceptedRecord
 	acceptedHeight uint64
@@ -177,10 +178,19 @@ func (c *checker) checkFailure(outcome *record.Outcome) {
 	}
 }
 
+// observeLostInputs finds the owners that the rules may penalize, as after the death of a device that used the seats. checkFailure judges those failures.
+func (c *checker) observeLostInputs(entry *record.LedgerEntry) {
+	for _, item := range entry.Records {
+		if outcome, isOutcome := item.(*record.Outcome); isOutcome && outcome.Status == record.StatusInputUnavailable {
+			c.hasLostInputs[outcome.JobID.Device.Owner] = true
+		}
+	}
+}
+
 func (c *checker) checkStanding(state *scheduler.Scheduler) {
 	junkCounts := state.GetStats().JunkEntries
 	for owner, isPenalized := range state.GetPenalizedOwners() {
-		if c.simulation.isHonest(record.Owner(owner)) && (isPenalized || junkCounts[owner] > 0) {
+		if c.simulation.isHonest(record.Owner(owner)) && (isPenalized && !c.hasLostInputs[owner] || junkCounts[owner] > 0) {
 			c.addViolation(ConcernStanding, "honest owner %d has isPenalized %v and %d junk entries", owner, isPenalized, junkCounts[owner])
 		}
 	}
