@@ -74,6 +74,17 @@ With 30,000 devices the gain is a third alone, and a sixth in batches. The large
 | [Huge pages for the heap](patches/huge-pages.patch), at three seats of seven | 3 µs less in the allocator, but 137 against 138 µs in all | No |
 | Rotating the checkers, and exempting the busiest seat | Not built. It would move 15 µs from the busiest seat to the others, but every seat would need tables for every owner's devices. | |
 
+The full case, alternately, with every other change between the two commits as well:
+
+| Seed | e86466d: µs a job; added p99, ms | 30c43ec6 | Seconds that the cores waited for the host |
+|---|---|---|---|
+| 4 | 385; 17,568 | 349; 30,272 | 153 and 61 |
+| 5 | 236; 3,357 | 184; 460 | 22 and 15 |
+| 6 | 208; 456 | 185; 138 | 1 and 10 |
+
+**The target is missed.** Both builds also collapsed once the host took a few percent of the cores, and then spent more on each job. In earlier such runs, the profile had outputs and submissions on the path through seats,
+more checks of votes, and twice to three times the work on answers.
+
 ## What stands in the way
 
 - **Rounds cost 47 µs a job:** 23 for handling peers' frames, 10 for writing frames, 6 for the WAL, and 8 for wake-ups. Little of that depends on the jobs: with rounds as long and 200 jobs/s, a seat took 0.26 cores.
