@@ -30,29 +30,45 @@ func (s *simulation) runService() {
 	}
 	injector := s.startPathRun(faultyCount, shape)
 	injector.changeBehaviors()
-	s.checker.isServiceRun = true
-	s.scheduleLoad(40*time.Millisecond, 1, 1, 1, 2)
 	downSeat := s.nodes[s.workload.clients[len(s.workload.clients)-1].owner]
 	for _, worker := range s.workload.workers {
 		if worker.owner == downSeat.owner {
 			worker.latency = minHostLatency // Relays rightly avoid distant workers.
 		}
 	}
-	s.runFor(s.drawDuration(0, time.Second))
-	if hasOutage {
+	if hasOutage && s.drawChance(0.3) {
+		s.stopLog(downSeat)
+	}
+	s.checker.isServiceRun = true
+	loadEndTime := s.now + loadDuration
+	s.scheduleLoad(40*time.Millisecond, 1, 1, 1, 2)
+	if s.runFor(s.drawDuration(0, time.Second)); hasOutage && downSeat.process != nil {
 		downSeat.crashProcess()
-		s.counters["DownSeats"]++
 	}
 	firstIndex := len(s.checker.jobs.loggedInOrder)
-	for s.runFor(warmUpDuration + loadDuration - s.now); s.workload.countOpenJobs() > 0 && s.now < warmUpDuration+loadDuration+outcomeDeadline; {
+	for s.runFor(loadEndTime - s.now); s.workload.countOpenJobs() > 0 && s.now < loadEndTime+outcomeDeadline; {
 		s.runFor(waitingInterval)
 	}
 	s.checker.checkService(s.workload.jobs, maxServiceDelay)
 	if hasOutage {
+		s.counters["DownSeats"]++
 		s.checker.checkWorkerUse(downSeat.owner, s.checker.jobs.loggedInOrder[firstIndex:])
 	}
 	injector.endFaults()
 	s.requireConvergence(convergenceTimeout)
+}
+
+// stopLog crashes downSeat and two more seats, which return after the log clock has lost much time.
+func (s *simulation) stopLog(downSeat *node) {
+	others := slices.DeleteFunc(s.listHonestNodes(), func(member *node) bool { return member == downSeat })[:record.MaxFaultyOwners]
+	s.runFor(time.Second)
+	downSeat.crashProcess()
+	for _, member := range others {
+		member.crashProcess()
+		s.schedule(15*time.Second, member.start)
+	}
+	s.runFor(20 * time.Second)
+	s.counters["StoppedLogs"]++
 }
 
 // requireRecovery submits a few small jobs after the faults and their backlog, which must have left nothing that delays those.
