@@ -107,8 +107,6 @@ type Carrier struct {
 	links map[record.WorkerID]*Link // guarded by mutex
 	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
 	fleet, view, kernels []byte
-	// clockOrigin is computeClockOrigin as of the last clock that all links were sent. It is guarded by mutex.
-	clockOrigin          time.Time
 	observations         relay.Pool // guarded by mutex
 	isPoolFlushScheduled bool       // guarded by mutex
 }
@@ -118,6 +116,8 @@ type Link struct {
 	conn   Conn
 	worker record.WorkerID
 	key    record.PublicKey
+	// clockOrigin is computeClockOrigin as of the last clock that was sent. It is guarded by Carrier.mutex.
+	clockOrigin time.Time
 	// revoked is the last that was sent. It is guarded by Carrier.mutex.
 	revoked relayprotocol.RevokedWorkers
 	// isDistant is that of the last delivery.
@@ -193,7 +193,7 @@ func (c *Carrier) OpenLink(conn Conn, owner record.Owner, key record.PublicKey) 
 		if !found || !worker.IsDelegated {
 			return
 		}
-		opened = &Link{conn: conn, worker: worker.Worker, key: key}
+		opened = &Link{conn: conn, clockOrigin: c.computeClockOrigin(state), worker: worker.Worker, key: key}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if earlier := c.links[opened.worker]; earlier != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
@@ -37,7 +38,9 @@ func (c *Carrier) Run(ctx context.Context) {
 }
 
 // SendClock is due every ClockInterval.
-func (c *Carrier) SendClock() { c.readState(c.sendClockLocked) }
+func (c *Carrier) SendClock() {
+	c.readState(func(state *scheduler.Scheduler) { c.sendClockLocked(state, 0) })
+}
 
 // FollowState is due after Publish, at most every DirectoryInterval.
 func (c *Carrier) FollowState() { c.readState(c.followStateLocked) }
@@ -56,19 +59,20 @@ func (c *Carrier) computeClockOrigin(state *scheduler.Scheduler) time.Time {
 	return c.config.Clock.Now().Add(-time.Duration(state.GetClockMs()) * time.Millisecond)
 }
 
-func (c *Carrier) sendClockLocked(state *scheduler.Scheduler) {
-	c.clockOrigin = c.computeClockOrigin(state)
-	clock := c.encodeClock(state)
+// sendClockLocked replaces each reading that is off by minDrift or more.
+func (c *Carrier) sendClockLocked(state *scheduler.Scheduler, minDrift time.Duration) {
+	origin, encodeClock := c.computeClockOrigin(state), sync.OnceValue(func() []byte { return c.encodeClock(state) })
 	for _, l := range c.links {
-		l.sendFrame(relayprotocol.KindClock, clock)
+		if origin.Sub(l.clockOrigin).Abs() >= minDrift {
+			l.clockOrigin = origin
+			l.sendFrame(relayprotocol.KindClock, encodeClock())
+		}
 	}
 }
 
 // followStateLocked closes the links of revoked workers, and sends the own ones what has changed.
 func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
-	if c.computeClockOrigin(state).Sub(c.clockOrigin).Abs() > maxClockDrift {
-		c.sendClockLocked(state)
-	}
+	c.sendClockLocked(state, maxClockDrift)
 	var fleet relayprotocol.Fleet
 	var view relayprotocol.View
 	view.DelaysMs = state.FillRelayView(c.config.Owner, &view.View)
