@@ -187,7 +187,7 @@ func (f *faultInjector) stopSeats() bool {
 	return true
 }
 
-// countReachableSeats returns the number of honest seats that run, exchange frames with client, and are connected to each other.
+// countReachableSeats returns the number of honest seats that run, are not recovering, exchange frames with client, and are connected to each other.
 // It is 0 while client does not run.
 func (s *simulation) countReachableSeats(client *host) int {
 	isAwake := func(h *host) bool { return h.running != nil && h.running.pauseTime <= s.now }
@@ -195,6 +195,6 @@ func (s *simulation) countReachableSeats(client *host) int {
 		return 0
 	}
 	return countMatches(s.nodes[:record.OwnerCount], func(member *node) bool {
-		return member.isHonest() && isAwake(&member.host) && client.canSendTo(&member.host) && member.canSendTo(client)
+		return member.isHonest() && !member.disk.isRecovering() && isAwake(&member.host) && client.canSendTo(&member.host) && member.canSendTo(client)
 	})
 }
