@@ -19,7 +19,7 @@ import (
 )
 
 // This file keeps the relay's connections to the seats. That to the own seat also brings the directory, so it always
-// exists. The others start with the first device.
+// exists. The others start with the first device, or with an offer while that one is down.
 
 const (
 	// After a burst of carrierDialBurst, the dials to one seat are carrierDialInterval apart. Every worker of the port may be dialing it.

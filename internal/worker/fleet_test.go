@@ -53,6 +53,8 @@ type member struct {
 	fleetStarted chan struct{}
 	// isListedAsDown keeps relays from offering it a run.
 	isListedAsDown bool
+	// closesCarrier makes the seat end each carrier connection after the directory.
+	closesCarrier bool
 
 	mutex       sync.Mutex
 	conn        *transport.Conn // Guarded by mutex, like the fields below.

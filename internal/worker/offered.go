@@ -66,6 +66,9 @@ func (w *worker) verifyProof(message *relayprotocol.PeerMessage) bool {
 func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relayprotocol.PeerMessage) {
 	switch now := w.getRelayTime(); message.Kind {
 	case relayprotocol.PeerOffer:
+		if w.carriers[w.config.Owner].wake == nil && w.relay.Directory.GetSelf() != nil {
+			w.connectRivalSeats() // The age of the run's proof needs a current log clock.
+		}
 		w.replica.HandleOffer(now, peerKey, message, !w.draining && w.canRun(message.Request))
 	case relayprotocol.PeerRelease:
 		w.replica.HandleRelease(now, peerKey, message.RequestDigest)

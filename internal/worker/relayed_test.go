@@ -34,6 +34,10 @@ func (m *member) serveCarrier(ctx context.Context, conn *transport.Conn) {
 	_ = conn.Send(relayprotocol.KindDeviceKeys, codec.Append(nil, &relayprotocol.DeviceKeys{{Name: "camera", Key: record.GetPublicKey(deviceKey)}}))
 	_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
 	_ = conn.Send(relayprotocol.KindView, codec.Append(nil, &view))
+	if m.closesCarrier {
+		_ = conn.Flush(ctx)
+		return
+	}
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, 0)
 	for {
 		if _, _, err := conn.Receive(1 << 20); err != nil {

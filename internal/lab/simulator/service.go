@@ -106,12 +106,13 @@ func (c *checker) checkWorkerUse(owner record.Owner, jobs []*loggedJob) {
 		deviceOwner := assignment.Request.JobID.Device.Owner
 		return deviceOwner == owner || !c.simulation.isHonest(deviceOwner) || logged.outcome == nil || assignment.Repaired
 	})
-	voteCount := countMatches(rivalJobs, func(logged *loggedJob) bool {
-		return slices.ContainsFunc(logged.outcome.Votes, func(vote record.VoteReference) bool { return vote.Worker.Owner == owner })
-	})
-	// An even share is one job in three.
+	hasVote := func(logged *loggedJob) bool {
+		return logged.outcome != nil && slices.ContainsFunc(logged.outcome.Votes, func(vote record.VoteReference) bool { return vote.Worker.Owner == owner })
+	}
+	// An even share is three jobs in seven. Rivals rightly pass over workers that have that much from their own devices.
 	const minJobCount, jobsPerVote = 50, 20
-	if c.simulation.counters["VotesBehindDownSeats"] += uint64(voteCount); len(rivalJobs) >= minJobCount && voteCount < len(rivalJobs)/jobsPerVote {
+	voteCount, isBusy := countMatches(rivalJobs, hasVote), countMatches(jobs, hasVote)*record.OwnerCount >= len(jobs)*record.VoteQuorum
+	if c.simulation.counters["VotesBehindDownSeats"] += uint64(voteCount); !isBusy && len(rivalJobs) >= minJobCount && voteCount < len(rivalJobs)/jobsPerVote {
 		c.addViolation(ConcernService, "the workers of owner %d certified %d of %d jobs of its rivals while its seat was down", owner, voteCount, len(rivalJobs))
 	}
 }

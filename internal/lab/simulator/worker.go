@@ -56,6 +56,8 @@ type worker struct {
 type carrierConnection struct {
 	socket *socket
 	queue  []relay.SendToSeat
+	// isServed is true once the seat has sent anything.
+	isServed bool
 	// probeTime is that of the probe which awaits its echo, or 0.
 	probeTime time.Duration
 }
@@ -111,7 +113,7 @@ func (w *worker) maintainSeatLink() {
 func (w *worker) maintainCarrier(seat record.Owner) {
 	connection := &w.carriers[seat]
 	connection.socket = w.dialSeat(seat, carrierGreeting{w.workerHost}, func(message any) { w.applySeatMessage(seat, message) }, func() {
-		connection.queue, connection.probeTime = nil, 0
+		*connection = carrierConnection{socket: connection.socket}
 		w.relay.HandleDisconnect(w.getUptime(), seat)
 	}, func() { w.maintainCarrier(seat) })
 	connection.socket.enableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
@@ -130,6 +132,7 @@ func (w *worker) connectRivalSeats() {
 }
 
 func (w *worker) applySeatMessage(seat record.Owner, message any) {
+	w.carriers[seat].isServed = true
 	switch now := w.getUptime(); message := message.(type) {
 	case *deviceprotocol.AnswerBatch:
 		answers, areValid := w.simulation.restoreAnswers(*message, w.relay.FindRequest, seat != w.owner)
@@ -272,6 +275,9 @@ func (w *worker) isPeerMessageValid(key record.PublicKey, message *relayprotocol
 func (w *worker) applyPeerMessage(key record.PublicKey, message *relayprotocol.PeerMessage) {
 	switch now := w.getUptime(); message.Kind {
 	case relayprotocol.PeerOffer:
+		if !w.carriers[w.owner].isServed && w.relay.Directory.GetSelf() != nil {
+			w.connectRivalSeats()
+		}
 		w.replica.HandleOffer(now, key, message, true)
 	case relayprotocol.PeerRelease:
 		w.replica.HandleRelease(now, key, message.RequestDigest)
