@@ -192,7 +192,7 @@ func (h *Handle) collectElsewhere() {
 // handleDeadline runs when the outcome is overdue, and then each overdueInterval.
 func (h *Handle) handleDeadline() {
 	s, state := h.device.shard, &h.collection
-	if h.uploads.isSuperseded {
+	if h.uploads.awaitsResumption {
 		h.resumeAtRelay()
 	}
 	if h.uploads.firstDuration == 0 && slices.ContainsFunc(h.uploads.transfers, h.isOnTime) {

@@ -38,6 +38,38 @@ func (f *fixture) setWorkerLinks(link deviceapitest.Link) {
 	}
 }
 
+func TestUploadResumesAfterEachInterruption(t *testing.T) {
+	for name, outage := range map[string]deviceapitest.Link{"reset": {Down: true}, "silence": {Paused: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				_, device := f.newCongestedDevice()
+				jobs := f.startSizedLoad([]int{largeInputBytes}, 0, device)
+				for range 2 {
+					time.Sleep(6 * time.Second)
+					f.setWorkerLinks(outage)
+					time.Sleep(1600 * time.Millisecond)
+					f.setWorkerLinks(deviceapitest.Link{})
+				}
+				t.Logf("added latency: %s", f.finishLoad(jobs))
+			})
+		})
+	}
+}
+
+func TestReplicasGetTheInputIfTheInterruptedWorkerStaysDown(t *testing.T) {
+	for name, outage := range map[string]deviceapitest.Link{"reset": {Down: true}, "silence": {Paused: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithDeadline(t, func(_ *testing.T, f *fixture) {
+				f.Log.SetPullDelay(time.Second)
+				_, device := f.newCongestedDevice()
+				jobs := f.startSizedLoad([]int{largeInputBytes}, 3*time.Second, device)
+				f.Network.SetLink(f.Workers[0].Endpoint.Address, outage)
+				f.finishLoad(jobs)
+			})
+		})
+	}
+}
+
 func TestLostReplicaDoesNotSplitAQueuedUploadOnASlowUplink(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		f.client = f.newLink(congestedMbitPerSecond, 0).newClient(client.Options{})
@@ -70,8 +102,10 @@ func TestUploadResumesAfterRepeatedInterruptions(t *testing.T) {
 		count              int
 		duration, interval time.Duration
 	}{
-		"two resets":  {deviceapitest.Link{Down: true}, 2, 0, time.Second},
-		"five resets": {deviceapitest.Link{Down: true}, 5, 0, 700 * time.Millisecond},
+		"two resets":   {deviceapitest.Link{Down: true}, 2, 0, time.Second},
+		"five resets":  {deviceapitest.Link{Down: true}, 5, 0, 700 * time.Millisecond},
+		"long outage":  {deviceapitest.Link{Down: true}, 1, 4 * time.Second, 0},
+		"long silence": {deviceapitest.Link{Paused: true}, 1, 4 * time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithDeadline(t, func(t *testing.T, f *fixture) {

@@ -51,8 +51,10 @@ type uploadState struct {
 	transfers       []*transfer
 	relayHoldsInput bool
 	resumptionCount int
-	// isSuperseded is true while another client, which may exit, continues the upload to the relay.
-	isSuperseded bool
+	// awaitsResumption is true while the relay has a prefix but is unreachable, or another client, which may exit, continues the upload.
+	awaitsResumption bool
+	// interrupted is the last transfer to the relay that had made progress when its connection failed, or nil.
+	interrupted *transfer
 	// firstDuration is how long the first confirmed transfer took, or 0.
 	firstDuration time.Duration
 }
@@ -81,9 +83,12 @@ func (h *Handle) startUpload() {
 	}
 }
 
-func (h *Handle) resumeAtRelay() *transfer {
-	h.uploads.resumptionCount, h.uploads.isSuperseded = h.uploads.resumptionCount+1, false
-	return h.startTransfer(*h.ack.Record.Relay, true, upload.StartAtOffset)
+func (h *Handle) resumeAtRelay() {
+	state := &h.uploads
+	state.awaitsResumption = false
+	if resumed := h.startTransfer(*h.ack.Record.Relay, true, upload.StartAtOffset); state.interrupted != nil {
+		resumed.startedAt = state.interrupted.startedAt
+	}
 }
 
 func (h *Handle) listReplicas() []replica {
@@ -156,7 +161,8 @@ func (h *Handle) continueOffers() {
 	}
 	for index := 0; index < len(state.replicas) && freeCount > 0; index++ {
 		known := &state.replicas[index]
-		if known.awaitsOffer && !slices.ContainsFunc(state.transfers, func(active *transfer) bool { return active.endpoint == known.endpoint }) {
+		keepsPrefix := state.awaitsResumption && known.endpoint == *h.ack.Record.Relay // An offer would discard it.
+		if known.awaitsOffer && !keepsPrefix && !slices.ContainsFunc(state.transfers, func(active *transfer) bool { return active.endpoint == known.endpoint }) {
 			h.startTransfer(known.endpoint, false, upload.StartOnAccept)
 			freeCount--
 		}
@@ -184,9 +190,22 @@ func (h *Handle) recordProgress(active *transfer, receivedBytes int) {
 	h.device.shard.lock()
 	defer h.device.shard.unlock()
 	if slices.Contains(h.uploads.transfers, active) {
-		active.receivedBytes = max(active.receivedBytes, receivedBytes)
+		if active.receivedBytes = max(active.receivedBytes, receivedBytes); active.toRelay && h.uploads.interrupted != nil && h.isOnTime(active) {
+			h.cancelTransfersBehind(active)
+		}
 		h.emitEvent(Event{Kind: EventUpload, UploadedBytes: receivedBytes, InputBytes: len(h.input)})
 	}
+}
+
+// cancelTransfersBehind frees the uplink for a resumed transfer.
+func (h *Handle) cancelTransfersBehind(resumed *transfer) {
+	h.uploads.transfers = slices.DeleteFunc(h.uploads.transfers, func(other *transfer) bool {
+		isBehind := other.receivedBytes < resumed.receivedBytes
+		if isBehind {
+			other.running.Cancel()
+		}
+		return isBehind
+	})
 }
 
 func (h *Handle) finishTransfer(finished *transfer, err error) {
@@ -208,14 +227,17 @@ func (h *Handle) finishTransfer(finished *transfer, err error) {
 	} else if known != nil && !finished.toRelay && h.isCostlyFailure(err) {
 		known.failureCount++
 	}
-	isInterrupted := finished.receivedBytes > 0 && (errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled))
+	mayResume := finished.toRelay && state.resumptionCount < maxResumptions
+	isInterrupted := errors.Is(err, upload.ErrUnreachable) || errors.Is(err, upload.ErrStalled)
 	switch {
-	case finished.toRelay && errors.Is(err, upload.ErrSuperseded) && state.resumptionCount < maxResumptions:
-		state.isSuperseded = true
+	case mayResume && errors.Is(err, upload.ErrSuperseded):
+		state.resumptionCount, state.awaitsResumption = state.resumptionCount+1, true
 		s.scheduleDeadline(&h.deadline, overdueInterval)
-	case finished.toRelay && isInterrupted && state.resumptionCount < maxResumptions:
-		h.resumeAtRelay().startedAt = finished.startedAt
+	case mayResume && isInterrupted && finished.receivedBytes > 0:
+		state.resumptionCount, state.interrupted = state.resumptionCount+1, finished
+		h.resumeAtRelay()
 	case finished.toRelay && err != nil:
+		state.awaitsResumption = mayResume && isInterrupted && state.interrupted != nil
 		h.startOffers()
 	default:
 		state.relayHoldsInput = state.relayHoldsInput || finished.toRelay
