@@ -408,6 +408,16 @@ func TestTricklingRelayFailsNoJob(t *testing.T) {
 	})
 }
 
+func TestDeviceLeavesTheOnlyRelayThatTrickles(t *testing.T) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
+		link := f.newLink(1000, time.Millisecond)
+		device := f.newDevice(link.newClient(client.Options{}), 0, "camera")
+		f.runJob(device, f.newJobOfSize(photoBytes))
+		link.slowAddresses.Store(f.findBusiestRelay().Endpoint.Address, true)
+		require.Less(t, slices.Max(f.finishLoad(f.startSizedLoad(repeatSizes(3, photoBytes), 0, device))), 5*time.Second)
+	})
+}
+
 func TestNextProcessResumesAnUpload(t *testing.T) {
 	runWithRelaysOf(t, cameraPrincipal.Owner, func(t *testing.T, f *fixture) {
 		link, directory := f.newLink(2, 20*time.Millisecond), f.createDirectory()

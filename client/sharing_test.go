@@ -2,8 +2,8 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -49,22 +49,32 @@ func TestShortProcessUploadsTheInputOfAJobThatItTookOver(t *testing.T) {
 	})
 }
 
-// startInStoppedProcess starts a job in a process that keeps its claim and sends nothing.
-func (f *fixture) startInStoppedProcess(directory string) {
-	device, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(context.Context, string) (net.Conn, error) {
+// startInStoppedProcess starts a job in a process that keeps its claim and sends nothing. finishJob continues that process after the
+// job's deadline would have passed, and requires a certificate.
+func (f *fixture) startInStoppedProcess(directory string) (finishJob func()) {
+	var isContinued atomic.Bool
+	device, err := f.newClientOf(f.CopyFoundingManifest(), dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+		if isContinued.Load() {
+			return f.Network.Dial(ctx, address)
+		}
 		return nil, syscall.ENETUNREACH
 	})).OpenDevice(f.t.Context(), directory)
 	require.NoError(f.t, err)
-	f.startJob(device, f.newJobOfSize(800_000))
+	tracked := f.startJob(device, f.newJobOfSize(800_000))
+	return func() {
+		time.Sleep(2 * jobDeadline)
+		isContinued.Store(true)
+		f.finishLoad([]*trackedJob{tracked})
+	}
 }
 
-// resubmitBeforeStoppedJob calls Resume, and resubmits sequence 1 in a process that then exits. It returns an error if sequence 2 fails.
-func (f *fixture) resubmitBeforeStoppedJob(hasConflict bool) error {
+// resubmitBeforeStoppedJob calls Resume, and resubmits sequence 1 in a process that then exits. Sequence 2 must not fail.
+func (f *fixture) resubmitBeforeStoppedJob(hasConflict bool) {
 	directory, job := f.createDirectory(), f.newJob()
 	process, device := f.openProcess(directory)
 	f.runJob(device, job)
 	process.Close()
-	f.startInStoppedProcess(directory)
+	finishStoppedJob := f.startInStoppedProcess(directory)
 	process, device = f.newLink(8, 30*time.Millisecond).openProcess(directory)
 	f.resumeJobs(device, 0)
 	if hasConflict {
@@ -75,22 +85,11 @@ func (f *fixture) resubmitBeforeStoppedJob(hasConflict bool) error {
 		f.resubmitJob(device, 1, job)
 	}
 	process.Close()
-	return f.checkStoppedJob(device, 2)
+	finishStoppedJob()
 }
 
-func (f *fixture) checkStoppedJob(device *client.Device, sequence uint64) error {
-	time.Sleep(time.Second)
-	if lastSequence, _ := f.Log.GetDeviceHead(newCameraJobID(1).Device); lastSequence < sequence {
-		return nil // The stopped process sends the request when it continues.
-	}
-	if status := f.fetchCameraResult(device, sequence).Status; status != record.StatusCertified {
-		return fmt.Errorf("the job of the stopped process has status %s", status)
-	}
-	return nil
-}
-
-func TestCollectOfAnOldJobUploadsTheInputOfALaterRequest(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resubmitBeforeStoppedJob(false)) })
+func TestCollectOfAnOldJobFailsNoLaterRequest(t *testing.T) {
+	runWithDeadline(t, func(_ *testing.T, f *fixture) { f.resubmitBeforeStoppedJob(false) })
 }
 
 func TestCollectOfAnOldJobDoesNotWaitForTheBacklogOfALiveProcess(t *testing.T) {
@@ -115,15 +114,15 @@ func TestCollectOfAnOldJobDoesNotWaitForTheBacklogOfALiveProcess(t *testing.T) {
 
 // exitBeforeStoppedJob runs sequence 2 in a process that then exits, while a stopped process queues sequence 3. If hasReader, a third
 // process resubmits sequence 1 meanwhile. Otherwise the first calls Resume before its exit, as the submit command does.
-// It returns an error if sequence 3 fails.
-func (f *fixture) exitBeforeStoppedJob(hasReader bool) error {
+// Sequence 3 must not fail.
+func (f *fixture) exitBeforeStoppedJob(hasReader bool) {
 	f.Log.SetDeadline(jobDeadline)
 	directory, firstJob, link := f.createDirectory(), f.newJob(), f.newLink(1, 30*time.Millisecond)
 	process, device := link.openProcess(directory)
 	f.runJob(device, firstJob)
 	tracked := f.startJob(device, f.newJobOfSize(500_000))
 	time.Sleep(time.Second)
-	f.startInStoppedProcess(directory)
+	finishStoppedJob := f.startInStoppedProcess(directory)
 	if time.Sleep(2500 * time.Millisecond); hasReader {
 		reader, readerDevice := link.openProcess(directory)
 		f.resumeJobs(readerDevice, 0)
@@ -136,15 +135,15 @@ func (f *fixture) exitBeforeStoppedJob(hasReader bool) error {
 		time.Sleep(100 * time.Millisecond)
 	}
 	process.Close()
-	return f.checkStoppedJob(device, 3)
+	finishStoppedJob()
 }
 
 func TestReaderBesideAnUploadFailsNoLaterRequest(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.exitBeforeStoppedJob(true)) })
+	runWithFixture(t, func(_ *testing.T, f *fixture) { f.exitBeforeStoppedJob(true) })
 }
 
 func TestExitAfterCollectFailsNoLaterRequest(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.exitBeforeStoppedJob(false)) })
+	runWithFixture(t, func(_ *testing.T, f *fixture) { f.exitBeforeStoppedJob(false) })
 }
 
 func TestExitInTheBacklogOfAStoppedProcessFailsNoJob(t *testing.T) {
@@ -165,7 +164,7 @@ func TestExitInTheBacklogOfAStoppedProcessFailsNoJob(t *testing.T) {
 }
 
 func TestProcessThatCollectsNoJobFailsNoLaterRequest(t *testing.T) {
-	runWithDeadline(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resubmitBeforeStoppedJob(true)) })
+	runWithDeadline(t, func(_ *testing.T, f *fixture) { f.resubmitBeforeStoppedJob(true) })
 }
 
 func TestSecondProcessDoesNotRepeatASlowUpload(t *testing.T) {

@@ -11,5 +11,5 @@ Found by a model that wrote none of the code.
 - **Fix.** `Collect` of a resumed or resubmitted job also waits for the later requests that the process has sent, up to the last one that it knew at the outcome. On real processes, 0 of 6 now fail.
 - **Open.** A process that collects no job still exits without the upload, as after a conflict of `Resubmit`. The input is kept, and `Retry` runs it.
 - **Only reasoned.** A process could send no request after its own last one. But `Resubmit` relies on sending another process's pending request, and the sender's states assume that the oldest unacked request is sent.
-- **Tests.** `TestCollectOfAnOldJobUploadsTheInputOfALaterRequest`. `TestProcessThatCollectsNoJobFailsNoLaterRequest` is expected to fail.
+- **Tests.** `TestCollectOfAnOldJobFailsNoLaterRequest` and `TestProcessThatCollectsNoJobFailsNoLaterRequest`.
 - **Cost.** Such a `Collect` lasts until those uploads end, and 2 s longer beside a stopped process, or until its context ends.

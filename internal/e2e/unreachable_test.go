@@ -3,6 +3,9 @@ package e2e
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -19,7 +22,13 @@ func TestWorkerWithAWrongAdvertisedAddressFailsNoJob(t *testing.T) {
 		}
 	}})
 	device, _ := c.enrollDevice(0, "camera")
+	rivalDevice, _ := c.enrollDevice(1, "crane")
 	for seed := range uint64(5) {
-		c.runJob(device, seed)
+		for _, sender := range []*client.Device{device, rivalDevice} {
+			c.runJob(sender, seed)
+			result, err := sender.Run(c.ctx, newLargeJob(seed))
+			require.NoError(t, err)
+			require.Equal(t, record.StatusCertified, result.Status)
+		}
 	}
 }

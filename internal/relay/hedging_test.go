@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -51,6 +53,46 @@ func TestJobsPassTwoOwnersThatAcceptAndDelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runJustBelowTheTimeout lets two owners delay each transfer by 90% of the relay's present timeout. It returns that timeout's peak as a multiple of its first value.
+func (p *port) runJustBelowTheTimeout(count int, newModel func(delay time.Duration) workerModel) (latencies []time.Duration, timeoutFactor float64) {
+	getTimeout := func() time.Duration { return minInputTimeout + p.relay.hedger.inputLag.getTimeout() }
+	initialTimeout := getTimeout()
+	p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
+		if timeoutFactor = max(timeoutFactor, float64(getTimeout())/float64(initialTimeout)); isLiar(id) {
+			return newModel(getTimeout() * 9 / 10)
+		}
+		return workerModel{}
+	}
+	p.submitSteadily(count)
+	latencies = p.runUntilIdle()
+	return latencies, timeoutFactor
+}
+
+func TestForwarderThatStaysJustBelowTheTimeoutIsAvoided(t *testing.T) {
+	const count = 5 * jobCount
+	forEachSeed(t, func(p *port) {
+		latencies, _ := p.runJustBelowTheTimeout(count, func(delay time.Duration) workerModel { return workerModel{forwardingDelay: delay} })
+		require.Len(t, latencies, count)
+		require.Less(t, latencies[count*9/10], maxTimelyLatency)
+		require.Less(t, latencies[count*99/100], maxTimelyLatency+2*minInputTimeout)
+		require.Less(t, p.sentInputCount, count*115/100)
+	})
+}
+
+func TestTwoOwnersCannotLengthenTheTimeout(t *testing.T) {
+	var longestFactor float64
+	forEachSeed(t, func(p *port) {
+		_, factor := p.runJustBelowTheTimeout(5*jobCount, func(delay time.Duration) workerModel { return workerModel{inputDelay: delay} })
+		longestFactor = max(longestFactor, factor)
+	})
+	require.Less(t, longestFactor, 5.0)
+	var violation error
+	if longestFactor > 1 {
+		violation = fmt.Errorf("the input timeout grew by a factor of %.1f", longestFactor)
+	}
+	knownbug.ExpectFailure(t, "RP1", violation)
 }
 
 func TestJobsAvoidASlowWorkerAndReturnToIt(t *testing.T) {
