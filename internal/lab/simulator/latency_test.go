@@ -56,6 +56,8 @@ type orderModel struct {
 	slowDelay time.Duration
 	// maxSpikeDelay, if positive, bounds a random delay that honest seats' messages occasionally have.
 	maxSpikeDelay time.Duration
+	// stutteringOwners are honest, and run for stutterRunDuration in each stutterPeriod. They get no requests.
+	stutteringOwners []record.Owner
 
 	submitTimes    []time.Duration
 	commitCounts   []int
@@ -100,6 +102,9 @@ func (m *orderModel) run(seed uint64) *simulation {
 	s := newSimulation(seed)
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) { definition.LeadersPerRound = m.leaderCount })
 	s.minRoundDuration = m.environment.minRoundDuration
+	if m.stutteringOwners != nil {
+		s.burstRounds = consensus.JobBurstRounds
+	}
 	s.drawSyncDuration = func() time.Duration { return s.drawDuration(200*time.Microsecond, 500*time.Microsecond) }
 	s.newApplication = func(p *process) application { return &orderApplication{process: p, model: m} }
 	s.network.setLatencies(m.environment.minLatency, m.environment.maxLatency)
@@ -129,7 +134,7 @@ func (m *orderModel) submitRequests(s *simulation, duration time.Duration, count
 			m.drawSpikeDelays(s)
 		}
 		entry := drawElement(s, s.nodes...)
-		for slices.Contains(m.faultyOwners[:], entry.owner) {
+		for slices.Contains(m.faultyOwners[:], entry.owner) || slices.Contains(m.stutteringOwners, entry.owner) {
 			entry = drawElement(s, s.nodes...)
 		}
 		entry.process.handleEvent(func() {
@@ -153,7 +158,19 @@ func (m *orderModel) drawSpikeDelays(s *simulation) {
 	}
 }
 
+const stutterPeriod, stutterRunDuration = 50 * time.Millisecond, 10 * time.Millisecond
+
+func startStutter(member *node) {
+	if s := member.simulation; member.process != nil {
+		member.process.pauseTime = s.now + stutterPeriod - stutterRunDuration
+		s.schedule(stutterPeriod, func() { startStutter(member) })
+	}
+}
+
 func (m *orderModel) startFaults(s *simulation) {
+	for _, owner := range m.stutteringOwners {
+		s.schedule(time.Duration(owner)*stutterPeriod/record.OwnerCount, func() { startStutter(s.nodes[owner]) })
+	}
 	for _, owner := range m.faultyOwners {
 		switch faulty := s.nodes[owner]; m.fault {
 		case faultKilled:
@@ -200,6 +217,23 @@ func TestTwoLiarsDoNotSlowTheLogAtADistance(t *testing.T) {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
 			require.Less(t, measureP99Ms(t, fault), 2*correctP99Ms)
+		})
+	}
+}
+
+// Every quorum needs the stuttering seat or a liar, so one of its pauses is the floor.
+func TestRequestWaitsForOnePauseOfTheFifthHonestSeat(t *testing.T) {
+	links := loopback
+	links.minRoundDuration = 6 * time.Millisecond
+	for _, fault := range append([]Behavior{faultKilled, BehaviorWithhold, BehaviorEquivocate}, timingBehaviors...) {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			model := orderModel{
+				environment: links, leaderCount: manifest.DefaultLeadersPerRound, fault: fault, faultyOwners: [2]record.Owner{1, 5}, stutteringOwners: []record.Owner{3},
+			}
+			require.Empty(t, model.run(0).checker.violations)
+			require.NotContains(t, model.commitCounts, 0)
+			require.Less(t, model.getPercentileMs(99), float64((stutterPeriod + stutterRunDuration).Milliseconds()))
 		})
 	}
 }
