@@ -23,6 +23,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [simulated-limits](simulated-limits.md) | Making random runs reach the limits, and what they found. |
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [round-trips](round-trips.md) | Why timeouts follow from echoed timestamps, and what two liars can still cost at a distance. |
+| [second-pass](second-pass.md) | From the votes to the proof: a commit after two message delays, and signatures straight to distant relays. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
 | [junk-floods](junk-floods.md) | Restricting a seat that fills its blocks with junk, and what the end of a restriction costs. |

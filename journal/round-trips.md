@@ -69,7 +69,7 @@ Links that break the triangle inequality start relays without any fault (2.2 per
 | The wait budget's capacity, the stall timeout's start | Scale with the leader timeout, which no longer feeds on them. |
 | A range's response time | Includes the wait for an unanswered request, but takes the third-longest, and each peer gets its turn. |
 | The engine's and the checkpoint collector's | Constants. |
-| A restriction | Restarts while its author exceeds the restricted rate, which a backlog of its own making can do. That is intended for floods, and honest seats are not restricted. The simulator restricts them, and kept a backlog across a reconnection, so seed 1614 did not converge. It now drops it, as a closed connection does. |
+| A restriction | Restarts while its author exceeds the restricted rate, which a backlog of its own making can do. That is intended for floods, and honest seats are not restricted. The simulator restricts them, and kept a backlog across a reconnection, so seed 1614 did not converge. It then dropped it, which [was wrong](second-pass.md#the-simulators-backlog). |
 
 ## What stands in the way of a shorter pass
 
