@@ -21,6 +21,8 @@ const (
 	defaultMaxConnections = 1 << 16
 	// maxClientCertificateBytes bounds a client's X.509 chain, whose parsed form can be 70 times as large.
 	maxClientCertificateBytes = 1 << 10
+	// expectedDescriptorCount covers the devices of a relay whose siblings have failed. Their table takes 128 KiB.
+	expectedDescriptorCount = 1 << 14
 	// acceptRetryDelay follows an Accept error, such as a lack of file descriptors.
 	acceptRetryDelay = 20 * time.Millisecond
 )
@@ -117,6 +119,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer closeListener()
 	context.AfterFunc(ctx, closeListener)
 
+	descriptors.GrowTable(expectedDescriptorCount)
 	var web *httpListener
 	if s.httpHandler != nil {
 		web = newHTTPListener(listener.Addr())

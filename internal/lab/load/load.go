@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/descriptors"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/lab/history"
 	"github.com/kaldmark-port/tallyport/internal/lab/phases"
@@ -136,6 +137,7 @@ func New(options Options) (*Generator, error) {
 	if err := g.checkOpenFileLimit(openFiles.Cur); err != nil {
 		return nil, err
 	}
+	descriptors.GrowTable(2 * len(g.Trace.Devices)) // Real devices share no table.
 	g.network.Network = transport.TCP{}
 	g.createGateways()
 	g.prober = newProber(g)
