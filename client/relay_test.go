@@ -211,7 +211,7 @@ func TestSlowLogMovesNoDeviceAndReachesNoSeat(t *testing.T) {
 		f.runJob(devices[0], f.newJob())
 		jobs := f.startLoad(devices, 10, 5*time.Millisecond)
 		f.Log.SetStalled(true)
-		jobs = append(jobs, f.startLoad(devices, 10, 250*time.Millisecond)...)
+		jobs = append(jobs, f.startLoad(devices, 10, 500*time.Millisecond)...)
 		f.Log.SetStalled(false)
 		f.finishLoad(jobs)
 		_, channelCount := f.sumRelayCounts()
@@ -281,9 +281,9 @@ func TestDeviceLeavesAFaultyRelay(t *testing.T) {
 	}{
 		"unavailable": {relayFaults{IsUnavailable: true}, 50 * time.Millisecond},
 		"forging":     {relayFaults{RewriteAnswer: forgeProof}, 50 * time.Millisecond},
-		"holding":     {relayFaults{HoldsRequests: true}, 4500 * time.Millisecond},
+		"holding":     {relayFaults{HoldsRequests: true}, 6500 * time.Millisecond},
 		"refusing":    {relayFaults{RetryAfterMs: 50}, 8 * time.Second},
-		"withholding": {relayFaults{DropsInputs: true}, 7 * time.Second},
+		"withholding": {relayFaults{DropsInputs: true}, 9 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRelays(t, func(t *testing.T, f *fixture) {
@@ -313,7 +313,7 @@ func TestSeatsServeWhileNoRelayDoes(t *testing.T) {
 		"down":        {link: deviceapitest.Link{Down: true}, maxDelay: 100 * time.Millisecond},
 		"paused":      {link: deviceapitest.Link{Paused: true}, maxDelay: 10 * time.Second},
 		"unavailable": {faults: relayFaults{IsUnavailable: true}, maxDelay: 100 * time.Millisecond},
-		"holding":     {faults: relayFaults{HoldsRequests: true}, maxDelay: 13 * time.Second},
+		"holding":     {faults: relayFaults{HoldsRequests: true}, maxDelay: 23 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithRelays(t, func(t *testing.T, f *fixture) {

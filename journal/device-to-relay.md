@@ -31,7 +31,7 @@ A timeout cannot tell these apart, and under 250 ms it would be wrong on every s
   The price is that a relay which *stops* during a run is noticed only when that run should have ended, so the job loses its whole cost. A killed one resets its connections at once.
 - **A ping waits behind the upload,** so a relay reports unasked while it receives. It sees nothing of a TLS record before its end, which takes 1 s at 128 kbit/s. So each write starts with a record of 1 KB.
 
-Wrong guesses, each found by a test:
+Wrong guesses, most of them found by tests:
 
 | Guess | What happened | Now |
 |---|---|---|
@@ -39,6 +39,8 @@ Wrong guesses, each found by a test:
 | A job without a proof for 10 s has stalled. | 400 small jobs need 64 s of a slow downlink. Devices moved, and took 88 to 112 s. | Only the answer to a later ping shows a stall, since answers keep their order. |
 | A stall need not be checked while a ping is open. | The job's timer and the pings fell into step, and 3 of 300 seeds never ended. | It is checked at each timer. |
 | After an outage, the first relay to answer is as good as any. | A 4 MB upload started again, at a sibling. | A relay with a long prefix gets a second test, and a second dial. |
+| An honest relay answers within 3 s. | Behind a slow log it may take almost 5 s. Devices would then move, and after three relays load the seats. | The timeout is 6 s, and a refusal resets the count. |
+| A relay without a seat can refuse, as in an overload. | After a staged upgrade the old workers reach no seat as relays, and refused every job until they were replaced. | It says that it is unavailable, so its devices use the seats. |
 | A refusal never needs a seat. | A revoked worker that still runs refuses forever, and lists its old siblings. | After 16 refusals in a row, and at each doubling, the device checks its list. |
 
 A failure also doubles the timeouts for about 10 s, so that devices do not chase each other through overloaded relays.
@@ -71,7 +73,18 @@ Go has no resumption without a key exchange, and no early data. So resumption sa
 A client built its seven HTTP/2 readers at its start, which took 125 KB. They are now made on first use. With 3,000 connected clients of small inputs, one takes about 20 KB of heap, and its relay about 8 KB.
 An idle connection has one goroutine at each end, and no TCP keepalive.
 
-RESULTS
+## Results
+
+| Measure | Target | Result |
+|---|---|---|
+| `cold-start`, p99, on 32 quiet cores | 200 ms | **Missed:** 248, 251 and 252 ms, against 4,748 to 5,756 before. Two runs on a contended host gave 1,696 and 2,965. |
+| `busy-device`, p99, on 5 shared cores | The floor (115) + 50 ms | **Missed** there: 181 and 187 ms. |
+| A device's CPU for a job, one run | 1.5 times the floor (1.4 ms) | **Missed:** 2.4 ms by profile and 2.8 by `getrusage`, of which about 0.2 is the lab's. |
+| A killed or paused relay, simulated network | 250 ms, no failed job | Met. |
+| The same, real cluster at 200 jobs a second | | No failed job. Killed: p99 of 265 ms in the worst second. Paused: about 200 ms for a new job, and 600 to 750 for one whose run was lost. |
+
+In `cold-start`, 82% of the slowest 1% lost about 220 ms before their request left. One suspect is the kernel: each doubling of a process's descriptor table blocked for 27 to 40 ms here.
+Servers and the lab's load now grow the table at their start. The figures above precede that change.
 
 ## What is left
 

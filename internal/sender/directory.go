@@ -32,7 +32,7 @@ type directory struct {
 	preferred    record.Endpoint
 	avoidedUntil map[record.Endpoint]time.Duration
 	// failureCount counts the relays that have failed since any progress or discovery. stallCount counts those that have held or
-	// forged a proof since the last ack.
+	// forged a proof since the last ack or refusal.
 	failureCount, stallCount int
 
 	// waiting holds the devices that need the result of a discovery. askedAt is 0 unless one runs.

@@ -267,7 +267,7 @@ func (s *Sender) HandleRefusal(now time.Duration, j *Job, retryAfter time.Durati
 	// The next upload waits for the relay, which may have kept the input, or may refuse again.
 	d.window, d.refusalCount, j.PartlyUploadedTo = 1, d.refusalCount+1, l.Relay
 	s.timers.schedule(&d.retryTimer, now+s.addJitter(delay))
-	if s.failureCount, s.isOnTrial = 0, false; d.refusalCount >= minStaleRefusals && bits.OnesCount(uint(d.refusalCount)) == 1 {
+	if s.failureCount, s.stallCount, s.isOnTrial = 0, 0, false; d.refusalCount >= minStaleRefusals && bits.OnesCount(uint(d.refusalCount)) == 1 {
 		s.startDiscovery()
 	}
 }

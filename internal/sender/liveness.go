@@ -24,9 +24,9 @@ const (
 	// maxSilenceTimeout bounds the doubling between two tests of a suspect, and the allowance for a long upload.
 	maxSilenceTimeout = 8 * time.Second
 
-	// A relay has stalled on a job if it answers a ping that left stallTimeout after the job's proof was due. That exceeds the
-	// lifetime of its batches. Answers keep their order, so a slow downlink does not look like a stall.
-	stallTimeout = 3 * time.Second
+	// A relay has stalled on a job if it answers a ping that left stallTimeout after the job's proof was due. Behind a slow log,
+	// an honest relay refuses a job within 5 s. Answers keep their order, so a slow downlink does not look like a stall.
+	stallTimeout = 6 * time.Second
 	// So has a relay that makes no progress at all for one of these, whatever else it sends. The first is below half of a job's deadline.
 	ackedProgressTimeout   = 10 * time.Second
 	unackedProgressTimeout = time.Minute

@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
@@ -71,7 +73,7 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong})
 	case message.Kind == relayprotocol.DeviceCancel:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
-	case w.relay.Directory.GetSelf() == nil || isAuthorized && w.draining && !w.relay.HasJob(submission.RequestDigest):
+	case w.relay.Directory.GetSelf() == nil || isAuthorized && (w.draining || w.isCutOffLocked()) && !w.relay.HasJob(submission.RequestDigest):
 		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case !isAuthorized:
 		sendDenial(d.channel, message.Tag, deviceprotocol.AnswerUnauthorized)
@@ -80,6 +82,14 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	}
 	w.performRelayEffectsLocked()
 	return nil
+}
+
+// isCutOffLocked reports whether no seat is connected although all have been dialed, as after an upgrade of the seats' rules
+// that has left this worker running. Its devices must then use a sibling, or the seats.
+func (w *worker) isCutOffLocked() bool {
+	const dialTime = 250 * time.Millisecond
+	w.firstRequestAt = cmp.Or(w.firstRequestAt, w.getRelayTime())
+	return w.getRelayTime()-w.firstRequestAt >= dialTime && !slices.ContainsFunc(w.carriers[:], func(link carrierLink) bool { return link.wake != nil })
 }
 
 // sendDenial makes the device turn to the seats.

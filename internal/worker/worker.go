@@ -106,6 +106,8 @@ type worker struct {
 	// connectOwnSeat closes ownSeatFound, and connectRivalSeats closes rivalSeatsNeeded.
 	ownSeatFound, rivalSeatsNeeded    chan struct{}
 	connectOwnSeat, connectRivalSeats func()
+	// firstRequestAt is 0 until a device's request has started the dials to the other seats.
+	firstRequestAt time.Duration
 
 	mutex sync.Mutex
 	// seat is nil until a connection has brought its snapshot. It is guarded by mutex, like the fields
