@@ -45,9 +45,13 @@ type (
 
 // dial returns a socket that can send at once. The process on remote gets greeting with the connection.
 func (p *program) dial(remote *host, greeting any, receive func(message any), handleClose func()) *socket {
+	return p.openSocket(remote, greeting, handshakeDelays, receive, handleClose)
+}
+
+func (p *program) openSocket(remote *host, greeting any, delayCount time.Duration, receive func(message any), handleClose func()) *socket {
 	dialed := &socket{machine: p.machine, program: p, receive: receive, handleClose: handleClose}
 	dialed.peer, p.sockets = &socket{machine: remote, peer: dialed}, append(p.sockets, dialed)
-	dialed.transmit(greeting, 0, 1+handshakeDelays)
+	dialed.transmit(greeting, 0, 1+delayCount)
 	return dialed
 }
 

@@ -92,8 +92,12 @@ func (u *uploader) getSocket(peer *record.Endpoint) *socket {
 		return open
 	}
 	var dialed *socket
+	delayCount := time.Duration(handshakeDelays)
+	if u.key != (record.PublicKey{}) && u.peers[peer.TLSKey] == nil {
+		delayCount = 0 // Workers connect to each other ahead of their jobs.
+	}
 	remote := &u.program.machine.simulation.workload.workersByKey[peer.TLSKey].host
-	dialed = u.program.dial(remote, peerGreeting{u.key}, func(message any) { message.(transferStatus).apply() }, func() {
+	dialed = u.program.openSocket(remote, peerGreeting{u.key}, delayCount, func(message any) { message.(transferStatus).apply() }, func() {
 		for _, x := range slices.Clone(u.transfers) {
 			if x.socket == dialed {
 				transferStatus{transfer: x, isFinal: true}.apply()
