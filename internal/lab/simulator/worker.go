@@ -264,12 +264,19 @@ func (w *worker) isPeerMessageValid(key record.PublicKey, message *relayprotocol
 	case relayprotocol.PeerVote:
 		return w.relay.AwaitsVote(message.RequestDigest, key) && message.Vote.Verify(s.consortium.Manifest.ID())
 	case relayprotocol.PeerProof:
-		// Every proof here is from the log, and is of the job that its message names.
-		return w.replica.TakeProofRequest(key, message.RequestDigest)
+		return w.replica.TakeProofRequest(key, message.RequestDigest) && w.verifyProof(message)
 	case relayprotocol.PeerProofRequest:
 		w.replayProof(key, message.RequestDigest)
 	}
 	return true
+}
+
+func (w *worker) verifyProof(message *relayprotocol.PeerMessage) bool {
+	s := w.simulation
+	if message.Ack != nil {
+		return s.consortium.Manifest.ID().Hash(&message.Ack.Record.Request) == message.RequestDigest && s.workload.verifier.VerifyRecord(message.Ack.Record, &message.Ack.Inclusion) == nil
+	}
+	return message.Extension.Record.RequestDigest == message.RequestDigest && s.workload.verifier.VerifyRecord(message.Extension.Record, &message.Extension.Inclusion) == nil
 }
 
 func (w *worker) applyPeerMessage(key record.PublicKey, message *relayprotocol.PeerMessage) {
