@@ -26,8 +26,8 @@ func checkPeersAreAuthenticated(operatorAddress string) error {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if err == nil && !strings.Contains(string(body), "tallyport_seat_authenticated_connections 9\n") {
-		err = errors.New("expected 9 authenticated connections: 6 seats, and the worker's link, probes and directory")
+	if err == nil && !strings.Contains(string(body), "tallyport_seat_authenticated_connections 8\n") {
+		err = errors.New("expected 8 authenticated connections: 6 seats, and the worker's link and directory")
 	}
 	return err
 }

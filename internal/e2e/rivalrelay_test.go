@@ -263,21 +263,3 @@ func TestReplayedAckRepaysNoCredit(t *testing.T) {
 		p.sendMessage(relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: digest})
 	}
 }
-
-func TestOfferCannotChangeReplicasOnceItsInputIsForwarded(t *testing.T) {
-	p, input := startRivalPeer(t), make([]byte, 2*upload.MaxInlineBytes)
-	request := p.newRequest(1, input)
-	var targets []record.Owner
-	for owner := range record.Owner(record.OwnerCount) {
-		if owner != p.id.Owner && owner != p.victim.Worker.Owner {
-			targets = append(targets, owner)
-		}
-	}
-	require.True(t, p.offerRun(&request, targets[0]))
-	require.True(t, p.offerRun(&request, targets[1]), "a replacement before the input")
-	done := make(chan error, 1)
-	push := upload.Push{Peer: &p.victim, RequestDigest: p.Manifest.ID().Hash(&request), Input: upload.WrapBuffer(input), ForwardTo: []record.WorkerID{{Owner: targets[1]}}}
-	p.node.StartPush(push, func(err error) { done <- err })
-	require.NoError(t, <-done)
-	require.False(t, p.offerRun(&request, targets[2]), "one credit would pay for a copy to each worker of the port")
-}

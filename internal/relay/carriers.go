@@ -81,6 +81,10 @@ func (c *carriers) repayCopies(now time.Duration, jobCount int) {
 	c.copyDebt, c.earlierCopyDebt, c.repaidAt = max(c.copyDebt-count, 0), max(c.earlierCopyDebt-count, 0), now
 }
 
+func (c *carriers) isConnected() bool {
+	return slices.ContainsFunc(c.seats[:], func(seat carrier) bool { return seat.isConnected })
+}
+
 func (c *carriers) hasActiveSeat() bool {
 	return slices.ContainsFunc(c.seats[:], func(seat carrier) bool { return seat.isActive })
 }

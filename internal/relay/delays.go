@@ -21,8 +21,9 @@ const (
 	delayMemory = 2 * time.Second
 	// priorRunCount runs at its owner's delay are added to those of a worker, and as many without a delay for that owner's mean.
 	priorRunCount = 4
-	// maxDelaySample keeps one long job from excluding a worker for long.
-	maxDelaySample = 500 * time.Millisecond
+	// maxDelaySample covers the repetition of a costly run. maxMeanDelay keeps that from excluding a worker for long.
+	maxDelaySample = 5 * time.Second
+	maxMeanDelay   = 500 * time.Millisecond
 )
 
 // Pool sums observations by worker. Its zero value is empty.
@@ -55,7 +56,7 @@ func (p *Pool) TakeSums() relayprotocol.Observations {
 type delaySum struct{ runCount, delay float64 }
 
 func (s *delaySum) getMean(prior time.Duration) time.Duration {
-	return min(time.Duration((s.delay+priorRunCount*float64(prior))/(s.runCount+priorRunCount)), maxDelaySample)
+	return min(time.Duration((s.delay+priorRunCount*float64(prior))/(s.runCount+priorRunCount)), maxMeanDelay)
 }
 
 type ownerDelays struct {
@@ -105,7 +106,7 @@ func (t *delayTable) addObservation(now time.Duration, added relayprotocol.Obser
 
 // getOwnerDelay returns the mean over the owner's workers that are up. So one slow worker says little about the others, and several say much.
 func (r *Relay) getOwnerDelay(owner record.Owner) time.Duration {
-	return min(r.delays.owners[owner].meanSum/time.Duration(max(r.Directory.upCounts[owner], 1)), maxDelaySample)
+	return min(r.delays.owners[owner].meanSum/time.Duration(max(r.Directory.upCounts[owner], 1)), maxMeanDelay)
 }
 
 func (r *Relay) getWorkerDelay(id record.WorkerID) time.Duration {

@@ -475,3 +475,13 @@ func TestIdleSiblingGetsDevicesBack(t *testing.T) {
 		require.Equal(t, expected, slices.Compact(p.moveTargets))
 	}
 }
+
+func TestRelayThatReachesNoSeatSendsItsDeviceThere(t *testing.T) {
+	p := newPort(t, 1)
+	for seat := range record.Owner(record.OwnerCount) {
+		p.relay.HandleDisconnect(p.now, seat)
+	}
+	j := p.submit("a", 0)
+	p.runUntilIdle()
+	require.Equal(t, []deviceprotocol.AnswerKind{deviceprotocol.AnswerUnknown}, j.answers)
+}

@@ -3,6 +3,8 @@ package relay
 import (
 	"container/heap"
 	"time"
+
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 )
 
 // jobHeap holds all jobs, by wakeAt.
@@ -69,6 +71,8 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 		switch {
 		case j.hasEnded:
 			r.removeJob(j)
+		case isDue(j.expiresAt) && j.isSent && !r.carriers.isConnected():
+			r.denyJob(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}) // The device may still reach the seats.
 		case isDue(j.expiresAt), isDue(j.backlogDueAt):
 			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))
 		case isDue(j.getUnbindAt()):

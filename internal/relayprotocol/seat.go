@@ -10,14 +10,13 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/transport"
-	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // SeatProtocol is the ALPN name of a worker's connection to a seat of any owner. The worker proves its enrolled key.
-// The name follows the rules, since a Delivery holds entries of the log.
-var SeatProtocol = fmt.Sprint("tallyport-carrier/", manifest.RulesVersion)
+// It has the rules version in which the messages, or the entries of the log in them, last changed. Across later ones, workers upgrade in their own time.
+const SeatProtocol = "tallyport-carrier/40"
 
 // Both sides of such a connection use these.
 const (

@@ -52,7 +52,8 @@ func TestHangingKernelDoesNotKeepTheSlot(t *testing.T) {
 	m.waitForReport(submitInput("cold-chain", "1,2"), seatlink.ReportOutput)
 	require.Empty(t, m.listReports(hanging, seatlink.ReportDecline), "the built-in kernel waited for the timeout")
 	require.Empty(t, m.listReports(deferred, seatlink.ReportDecline))
-	require.EqualValues(t, 1, m.GetStats().Suspensions)
+	// The deferred run may get the slot only after that output.
+	workertest.WaitUntil(t, "one run is suspended", func() bool { return m.GetStats().Suspensions == 1 })
 
 	m.endTask(hanging)
 	require.Equal(t, record.StatusKernelCrashed, m.waitForReport(deferred, seatlink.ReportDecline).KernelFault)

@@ -7,10 +7,10 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// An entry of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has in flight while the log is slow.
+// An entry of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has in flight.
 // The duplicates of honest failovers are lost, so an entry that the log takes returns tokensPerEntry, and time returns tokensPerSecond.
 const (
-	maxTokens       = 8192
+	maxTokens       = 2048
 	tokensPerEntry  = 1.125
 	tokensPerSecond = 200
 )
