@@ -84,8 +84,8 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	return nil
 }
 
-// isCutOffLocked reports whether no seat is connected although all have been dialed, as after an upgrade of the seats' rules
-// that has left this worker running. Its devices must then use a sibling, or the seats.
+// isCutOffLocked reports whether no seat is connected although all have been dialed, as in a partition.
+// Its devices must then use a sibling, or the seats.
 func (w *worker) isCutOffLocked() bool {
 	const dialTime = 250 * time.Millisecond
 	w.firstRequestAt = cmp.Or(w.firstRequestAt, w.getRelayTime())
