@@ -64,6 +64,15 @@ func measureInterruptedJobs(r *Results, killOffset time.Duration) (whole, beyond
 	return Figure{Label: "interrupted jobs' p99", Unit: unitMs, Value: selectP99(addedMs)}, Figure{Label: "the same beyond the lost run", Unit: unitMs, Value: selectP99(beyondMs)}
 }
 
+// countRelayFailovers shows that a killed worker was a relay in use.
+func countRelayFailovers(report *check.Report, minCount float64) Figure {
+	figure := Figure{Label: "devices that lost their relay", Target: minCount, IsMinimum: true}
+	for _, load := range report.Loads {
+		figure.Value += float64(load.SDK["relay_failovers"])
+	}
+	return figure
+}
+
 func countHonestRefusals(report *check.Report) Figure {
 	figure := Figure{Label: "honest refusals"}
 	for _, owner := range report.ByOwner {

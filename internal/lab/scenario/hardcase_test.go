@@ -48,6 +48,7 @@ func buildPassingResults() *Results {
 			report.ByOwner[owner] = check.OwnerTotals{Honest: true, Totals: check.Totals{AddedMs: added}}
 			report.ByWorkerOwner[owner] = &check.WorkerOwnerUsage{SlotUtilization: 0.5}
 		}
+		report.Loads = []history.LoadSummary{{SDK: map[string]uint64{"relay_failovers": 10}}}
 		report.ByOwner[6] = check.OwnerTotals{Totals: check.Totals{Refusals: 1}}
 		return report
 	}
@@ -92,6 +93,7 @@ func TestEachTargetCanBeMissed(t *testing.T) {
 		{"overload-shares", "failed jobs: 1", func(r *Results) { r.Trial.Failed = 1 }},
 		{"relay-death", "p99 (p99 without faults 40 ms): 300 ms, target at most 290 ms", func(r *Results) { r.Jobs[7].OutcomeTime += 100 * time.Millisecond }},
 		{"relay-death", "uncertified jobs: 1", func(r *Results) { r.Trial.Unresolved = 1 }},
+		{"relay-death", "lost their relay: 0", func(r *Results) { r.Trial.Loads = nil }},
 		{"seat-cpu", "200 µs, target at most 100 µs", func(r *Results) { r.Trial.Seats[0].CPUSeconds = 0.2 }},
 	} {
 		c, results := cases[slices.IndexFunc(cases, func(c HardCase) bool { return c.Name == test.name })], buildPassingResults()

@@ -149,7 +149,7 @@ func (s caseSeed) listRelayCases() []HardCase {
 			whole, beyondLostRun := measureInterruptedJobs(r, killOffset)
 			return []Figure{
 				compareWithReference(whole, r.Reference, "p99 without faults", 1, targetMs), compareWithReference(beyondLostRun, r.Reference, "p99 without faults", 1, targetMs),
-				{Label: "uncertified jobs", Value: float64(r.Trial.Failed + r.Trial.Unresolved)},
+				{Label: "uncertified jobs", Value: float64(r.Trial.Failed + r.Trial.Unresolved)}, countRelayFailovers(r.Trial, 10),
 			}
 		},
 	}}
