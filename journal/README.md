@@ -91,6 +91,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [lab](lab.md) | The load generator and the checker. |
 | [lab-at-full-size](lab-at-full-size.md) | Starting 240 machines together, a floor that avoids slow workers, and attackers that react. |
 | [attack-tail](attack-tail.md) | What causes the tail under the generated attack: its onset, missed early starts and full links. |
+| [relay-attacks](relay-attacks.md) | Dishonest replicas, relays and carriers in the lab, and what each costs honest jobs. |
 | [attacks](attacks.md) | How the Byzantine behaviors are built, and what they cost. |
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
