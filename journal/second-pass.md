@@ -17,18 +17,18 @@ the next block, and the ledger is not synced before a proof leaves.
 
 ## What each change gains
 
-Added p50 / p99 in ms with that delay, old and new in turn. Each row adds to the one above.
+Added p50 / p99 in ms with that delay, in three runs. Each row adds to the one above. The targets are 55 / 85, and a p99 of 160 under attack.
 
 | Build | 1,600 jobs/s on 32 cores, 10 s | The same, with `withhold_blocks` and `delay_blocks` | 100 jobs/s on 4 cores of a busy machine, 8 s |
 |---|---|---|---|
-| Before | **73 / 84**, 133 / 223, 86 / 109 | **72 / 187**, 100 / 288, 80 / 182 | |
-| Two delays, and no demoted leader | **60 / 71**, 77 / 115, 67 / 97 | 109 / 342, 84 / 216, 73 / 169 | 67 / 100, 67 / 94, 66 / 93 |
-| Signatures straight to the relay | not measured | not measured | 60 / 98, 62 / 102, 59 / 114 |
+| Before | 73 / 84, 133 / 223, 86 / 109 | 72 / 187, 100 / 288, 80 / 182 | |
+| Two delays, and no demoted leader | 60 / 71, 77 / 115, 67 / 97 | 109 / 342, 84 / 216, 73 / 169 | 67 / 100, 67 / 94, 66 / 93 |
+| Signatures straight to the relay | **51 / 69, 53 / 70, 53 / 73** | **81 / 143, 61 / 104, 61 / 114**, in 30 s | 60 / 98, 62 / 102, 59 / 114 |
 
-Only the bold runs had a quiet host; in the others the virtual cores waited for 15 to 35% of the time. The second row takes ordering from 47 to 35 ms. The third takes the return from 12 ms to 2 or 3,
-and its build had other changes too.
+The first two rows took turns on seed 1. Their virtual cores waited for the host for 15 to 35% of the time, except in the first run of each, which shows the gain: ordering fell from 47 to 35 ms.
+The third row is a later build with other changes too, on seeds 1 to 3, with waits of 4 to 18%. Its gain is the return, which fell from 11 ms to 1. The attack's tail lies in its first 3 s, so it weighs more in a run of 10 s.
 
-**Costs.** The busiest seat took 7.1 to 7.8 s of CPU time in the first column before, and 7.1 to 7.5 after. In the last column it took 1.7 to 1.9 s without the signatures to relays, and 1.8 with them.
+**Costs.** The busiest seat took 7.1 to 7.8 s of CPU time in the first column before, 7.1 to 7.5 with the second row, and 7.4 to 7.5 with the third.
 Idle seats took 0.094, 0.086 and 0.093 cores before, and 0.103, 0.088 and 0.092 after. At 5 jobs/s on loopback no gain showed: the p50 was 16, 13 and 13 ms before, and 16, 14 and 15 after, on the busy machine.
 A commit can now precede the attestations in blocks, and more seats then check a payload themselves. That was not measured at a distance with the port's full rate.
 
@@ -94,8 +94,14 @@ The simulator charges no CPU time. On real processes the slow seat must also do 
 
 ## Is direct certification called for?
 
-Under the generated attack on loopback, ordering and the proof took 22 of a typical job's 29 ms, and 28 of 37, at 200 jobs/s on 4 busy cores. With the port's real inputs at 30 jobs/s they took 26 of 45.
-So the second pass is still **55 to 75%** of the typical added latency, well above the third at which direct certification was to be built.
+Ordering and the proof, as part of a typical honest job's added latency in ms. These are runs of 6 s under the generated attack, on loopback and 32 cores, with seeds 1 to 3.
+
+| Load | Second pass / all | Fraction |
+|---|---|---|
+| `port`, 700 jobs/s | 17 / 30, 16 / 30, 11 / 21 | 53 to 57% |
+| `peak`, 6,000 jobs/s | 42 / 57, 30 / 41 | 73% |
+
+The first `peak` run is left out: the host took over a third of the cores' time, and it collapsed to a p50 of 4.4 s. So the second pass still takes **over half**, well above the third at which direct certification was to be built.
 
 Two liars keep it at three and a half rounds and a delay, where direct certification needs a round trip and a sync. So it is called for, if the typical job is the aim. It would not shorten the ack, which a
 job that is shorter than a pass still awaits, nor a tail that lies in hedges and transfers.
