@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ type worker struct {
 	// seat is nil until the link has brought a snapshot.
 	seat                         *socket
 	hasConnected, usesRivalSeats bool
+	firstRequestAt               time.Duration
 	carriers                     [record.OwnerCount]carrierConnection
 }
 
@@ -217,7 +219,7 @@ func (w *worker) handleDeviceMessage(from *channel, message *relayprotocol.Devic
 	case message.Kind == relayprotocol.DeviceCancel:
 		delete(from.digests, message.Tag)
 		w.relay.Cancel(now, subscriber)
-	case w.relay.Directory.GetSelf() == nil:
+	case w.relay.Directory.GetSelf() == nil || w.isCutOff() && !w.relay.HasJob(w.simulation.consortium.Manifest.ID().Hash(&submission.Request)):
 		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case submission.DeviceKey == record.PublicKey{}:
 		from.sendAnswer(deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnauthorized, Tag: message.Tag})
@@ -234,6 +236,12 @@ func (w *worker) handleDeviceMessage(from *channel, message *relayprotocol.Devic
 		w.performEffects()
 		w.simulation.checker.checkAnswered(w, from)
 	}
+}
+
+func (w *worker) isCutOff() bool {
+	const dialTime = 250 * time.Millisecond
+	w.firstRequestAt = cmp.Or(w.firstRequestAt, w.getUptime())
+	return w.getUptime()-w.firstRequestAt >= dialTime && !slices.ContainsFunc(w.carriers[:], func(connection carrierConnection) bool { return connection.isServed })
 }
 
 func (c *channel) sendAnswer(answer deviceprotocol.Answer) {
