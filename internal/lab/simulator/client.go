@@ -301,7 +301,7 @@ func (c *client) endJob(j *job, certificate *record.Certificate) {
 		c.sender.Finish(c.getUptime(), j.relayed)
 		j.relayed = nil
 	}
-	c.cancelWatches(j)
+	c.endCollection(j)
 	for _, d := range c.devices {
 		c.submitJobs(d)
 	}

@@ -35,8 +35,10 @@ type collection struct {
 	// tag is that of the job's subscriptions at watchedSeats, plus 1.
 	tag          uint32
 	watchedSeats [record.OwnerCount]bool
-	// replicas lists those that may lack the input. One that is being offered it is not listed.
+	// replicas lists those that may lack the input. An extension that names one again shows that it has lost it.
 	replicas []record.Endpoint
+	// offer is the last upload to a replica, or nil.
+	offer *transfer
 }
 
 // discoverRelays takes the own seat's list, or else the relays that three seats list.
@@ -131,7 +133,10 @@ func (c *client) watchJob(j *job, seat record.Owner) {
 	c.seats[seat].send([]deviceprotocol.Query{query})
 }
 
-func (c *client) cancelWatches(j *job) {
+func (c *client) endCollection(j *job) {
+	if j.offer != nil {
+		j.offer.isFinished = true
+	}
 	for seat, isWatched := range j.watchedSeats {
 		if isWatched {
 			c.seats[seat].send([]deviceprotocol.Query{{Kind: deviceprotocol.QueryCancel, Tag: j.tag - 1}})
@@ -194,17 +199,26 @@ func (c *client) startCollection(j *job, delay time.Duration) {
 	c.schedule(delay, func() { collect(c.owner) })
 }
 
-// offerInput uploads to each listed replica. An extension that names one again shows that it has lost the input.
+// offerInput uploads to each listed replica in turn, unless such a round is running. The others meanwhile pull the first copy.
 func (c *client) offerInput(j *job) {
-	replicas := j.replicas
-	j.replicas = nil
-	for index := range replicas {
-		x := j.newTransfer(func(status transferStatus) {
-			if status.isFinal && !status.isDelivered {
-				j.addReplicas(replicas[index : index+1])
-			}
-		})
-		x.noForward = true
-		c.uploader.startTransfer(&replicas[index], x)
+	if j.offer == nil || j.offer.isFinished {
+		c.continueOffers(j, len(j.replicas))
 	}
+}
+
+func (c *client) continueOffers(j *job, remainingCount int) {
+	if remainingCount == 0 {
+		return
+	}
+	replica := j.replicas[0]
+	j.replicas, j.offer = j.replicas[1:], j.newTransfer(func(status transferStatus) {
+		if status.isFinal && !status.isDelivered {
+			j.addReplicas([]record.Endpoint{replica})
+		}
+		if status.isFinal {
+			c.continueOffers(j, remainingCount-1)
+		}
+	})
+	j.offer.noForward = true
+	c.uploader.startTransfer(&replica, j.offer)
 }

@@ -64,6 +64,12 @@ type (
 func (x *transfer) sendChunks() {
 	for !x.isFinished && x.sentBytes < x.source.byteCount && x.sentBytes-x.confirmedBytes < windowBytes {
 		byteCount := min(x.source.byteCount-x.sentBytes, chunkBytes)
+		if x.noForward && x.confirmedBytes == 0 && x.inputBytes > upload.MaxInlineBytes {
+			// One byte stands for the offer, which a replica that has pulled the input declines.
+			if byteCount = 1 - x.sentBytes; byteCount == 0 {
+				return
+			}
+		}
 		x.sentBytes += byteCount
 		x.socket.transmit(chunk{x, x.sentBytes}, byteCount, 1)
 	}
