@@ -185,6 +185,8 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	case last != nil:
 	case h.device.state == stateRelaying && h.device.relay.IsUploading():
 		last = refusalOfBusyUplink
+	case h.device.state == stateRelaying && h.device.relay.IsWindowFull():
+		last = refusalOfFullWindow
 	case h.device.state == stateRelaying || h.isInWindow:
 	case h.device.getSendWindow().isFull():
 		last = refusalOfFullWindow

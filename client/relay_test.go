@@ -17,6 +17,7 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
+	"github.com/kaldmark-port/tallyport/internal/sender"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -217,6 +218,19 @@ func TestSlowLogMovesNoDeviceAndReachesNoSeat(t *testing.T) {
 		_, channelCount := f.sumRelayCounts()
 		require.Equal(t, 1, channelCount)
 		require.Equal(t, client.Stats{Submissions: 21, Acks: 21, RelayedAcks: 21, Uploads: 21}, f.client.GetStats())
+	})
+}
+
+func TestJobBehindASlowLogDoesNotBlameTheUplink(t *testing.T) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
+		devices := f.newDevices(1)
+		f.runJob(devices[0], f.newJob())
+		f.Log.SetStalled(true)
+		jobs := f.startLoad(devices, sender.MaxUnackedJobs+1, 0)
+		_, err := jobs[len(jobs)-1].handle.WaitAck(f.newContext(2 * time.Second))
+		require.ErrorContains(t, err, "still wait for their acks")
+		f.Log.SetStalled(false)
+		f.finishLoad(jobs)
 	})
 }
 

@@ -205,10 +205,13 @@ func (s *Sender) escalateJob(j *Job) {
 	}
 }
 
-// IsUploading reports whether the device is connected to a relay that lacks an input of its unacked jobs.
+// IsUploading reports whether the device is connected to a relay that lacks the input of its last request, or waits for its turn on that link.
 func (d *Device) IsUploading() bool {
-	return d.link != nil && d.link.isEstablished && len(d.unacked) > 0 && !d.unacked[len(d.unacked)-1].IsDelivered()
+	return d.link != nil && d.link.isEstablished && (d.isQueued || d.isStreaming || d.sentCount > 0 && !d.unacked[d.sentCount-1].IsDelivered())
 }
+
+// IsWindowFull reports whether a request waits for the acks of earlier ones, unless IsUploading.
+func (d *Device) IsWindowFull() bool { return d.sentCount > 0 && d.sentCount < len(d.unacked) }
 
 // IsWriting reports whether the socket has yet to take the job's input.
 func (j *Job) IsWriting() bool { return j.isWriting }
