@@ -8,7 +8,7 @@ The review found no wrong certificate, second outcome, divergence, framed owner 
 | A seat sent relays its Unix time as the log time, which starts at 0. | Batches never expired, so a carrier could log a request after its inputs were gone. | It sends the last commit's clock, and again when that drifts by 500 ms. | `TestCarrierSendsTheLogClock` |
 | A replica took the same ack as a proof again and again. | One logged job paid for unlimited runs, and each replay earned credit for unlogged jobs. | A job repays once, and an ack only for 10 s. | `TestReplayedAckRepaysNoCredit` |
 | A rival's tokens return with each of its jobs and votes that a seat proposes, also those that took none. | In a test with a real scheduler and mempool, two rivals at 1,700 jobs/s each held a seat's vote budget at 99% with votes for no job. The votes of its own worker queued behind them. | Rivals' relays get only half of that budget. | `TestRivalsCannotDelayOwnVotesWithTheTokensOfOtherJobs` |
-| A repeated offer replaced the replicas at any time. | By reading, each new list made a replica forward the input twice more, for one credit. | It is declined once the input is forwarded. | `TestOfferCannotChangeReplicasOnceItsInputIsForwarded` |
+| A repeated offer replaced the replicas at any time. | By reading, each new list made a replica forward the input twice more, for one credit. | It was declined once the input was forwarded. Now only the transfer names the targets, and only before the input. | `TestOnlyTheRelayCanMakeAReplicaForward` |
 | Each repeated ack counted as a slow delivery. | A carrier raised the relay's timeout from 95 ms to 1.8 s. | One sample for each subscription. | `TestRepeatedAcksOfACarrierDoNotRaiseTheTimeout` |
 
 The first fix exposed that a relay could not represent a log time below its own uptime (`TestLogTimeMayBeBelowTheRelaysUptime`). The unit tests had missed both, since their model's log clock was a Unix time.

@@ -43,13 +43,9 @@ func computePrice(request *record.Request) time.Duration {
 
 func (c *credit) isAvailable(owner record.Owner) bool { return c.debts[owner] < c.limit }
 
-// acquire charges the offer of request, unless its owner's credit is spent. A job above the whole credit still passes.
-func (c *credit) acquire(request *record.Request) bool {
-	isAvailable := c.isAvailable(request.JobID.Device.Owner)
-	if isAvailable {
-		c.debts[request.JobID.Device.Owner] += computePrice(request)
-	}
-	return isAvailable
+// charge may exceed the limit, so that a job of any cost can pass.
+func (c *credit) charge(request *record.Request) {
+	c.debts[request.JobID.Device.Owner] += computePrice(request)
 }
 
 // confirm reports whether this is the first sign that the log has named this worker for the job. A relay can offer a logged

@@ -34,6 +34,7 @@ func (r *Relay) feedRuns(j *job) {
 	for _, open := range j.runs {
 		switch {
 		case !open.isAccepted || open.inputAt != 0 || open.fedAt != 0:
+		case open.isHeld && open.proof == nil: // The log may refuse the job, and the transfer would be lost.
 		case r.isOwn(open):
 			if j.inputAt != 0 {
 				open.inputAt = r.now
@@ -46,7 +47,7 @@ func (r *Relay) feedRuns(j *job) {
 			}
 		case j.inputAt != 0 || !j.IsAcked:
 			unfed = append(unfed, open)
-			mayForward := j.ack == nil && !open.isHeld && open.Worker.Owner != r.Directory.owner
+			mayForward := j.ack == nil && open.Worker.Owner != r.Directory.owner
 			if mayForward && (forwarder == nil || r.getWorkerDelay(open.Worker) < r.getWorkerDelay(forwarder.Worker)) {
 				forwarder = open
 			}

@@ -193,3 +193,12 @@ func TestOneForgedVoteHedgesTheOwnersOpenRuns(t *testing.T) {
 		require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(j.loggedWorkers), isLiar)), record.VoteQuorum)
 	}
 }
+
+func TestHeldRunGetsNoInputIfTheLogRefusesTheJob(t *testing.T) {
+	p := newPort(t, 1)
+	p.getVerdict = func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict { return relayprotocol.Held }
+	p.seats[0].denies = true
+	j := p.submit("a", 0)
+	p.runUntilIdle()
+	require.Equal(t, []any{refusedOnly, 0}, []any{j.answers, p.sentInputCount})
+}

@@ -109,7 +109,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	case known != nil:
 	case wait > 0 && !offer.MayQueue:
 		reply.Verdict = relayprotocol.Busy
-	case wait > maxQueueWait && !isFirst || !p.credit.isAvailable(owner) && p.owners[owner].heldCount >= p.maxHeldCount:
+	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount:
 		reply.Verdict = relayprotocol.Full
 	default:
 		known = p.acceptOffer(now, offer, key == directory.key)
@@ -128,14 +128,20 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	}
 }
 
+// hasCredit is false for a penalized owner, most of whose requests the log may refuse.
+func (p *Replica) hasCredit(owner record.Owner) bool {
+	return p.credit.isAvailable(owner) && p.relay.Directory.GetPriority(owner).Class != priority.Penalized
+}
+
 // acceptOffer needs no credit for the worker's own relay.
 func (p *Replica) acceptOffer(now time.Duration, offer *relayprotocol.PeerMessage, isOwn bool) *replicaRun {
 	added := p.addRun(offer.Request, offer.RequestDigest)
 	added.acceptedAt, added.expiresAt = now, now+IdleOfferTimeout
 	if isOwn {
 		added.expiresAt = now + outcomeTimeout
-	} else if added.holdsCredit = p.credit.acquire(offer.Request); !added.holdsCredit {
-		added.isHeld = true
+	} else if added.isHeld = !p.hasCredit(offer.Request.JobID.Device.Owner); !added.isHeld {
+		added.holdsCredit = true
+		p.credit.charge(offer.Request)
 	}
 	added.isPending = true
 	p.countRun(added, 1)

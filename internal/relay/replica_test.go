@@ -216,3 +216,9 @@ func TestRunDoesNotOvertakeItsOwnersWaitingRuns(t *testing.T) {
 	require.Equal(t, relayprotocol.Full, r.sendOffer(r.newOffer(1, 100, true)))
 	require.Equal(t, relayprotocol.Accepted, r.sendOffer(r.newOffer(2, 100, false)))
 }
+
+func TestPenalizedOwnerHasNoCredit(t *testing.T) {
+	r := newReplicaTest(t, 1)
+	r.relay.Directory.view.Priorities[1].Class = priority.Penalized
+	require.Equal(t, relayprotocol.Held, r.sendOffer(r.newOffer(1, 1, true)))
+}
