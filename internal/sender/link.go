@@ -14,6 +14,9 @@ import (
 // idleTimeout closes a link without jobs. It is below the relay's own timeout and that of most NAT routers, so no keepalive is needed.
 const idleTimeout = 4 * time.Minute
 
+// moveInterval spaces the moves of one device. Each waits for its acks, and a relay most often advises its busiest device.
+const moveInterval = 5 * time.Second
+
 // Link is one connection to a relay.
 type Link struct {
 	// Value is the caller's.
@@ -101,8 +104,8 @@ func (s *Sender) setLink(d *Device, l *Link) {
 
 // HandleMove follows the advice of the relay of j to send that job's device to relay.
 func (s *Sender) HandleMove(now time.Duration, j *Job, relay record.Endpoint) {
-	if d := j.device; d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) {
-		s.now = now
+	if d := j.device; d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
+		s.now, d.nextMoveAt = now, now+moveInterval
 		s.startMove(d, relay)
 		s.advanceDevice(d)
 	}

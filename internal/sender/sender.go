@@ -47,6 +47,7 @@ type Device struct {
 	resends []*Job
 	// link is nil before the first job and after a failure. nextLink, unless it is nil, replaces it once sentCount is 0.
 	link, nextLink *Link
+	nextMoveAt     time.Duration
 	// advancedAt is the time of the last ack.
 	advancedAt  time.Duration
 	isQueued    bool
