@@ -96,6 +96,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [scenario-matrix](scenario-matrix.md) | The results of the full-size fault scenarios. |
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
 | [promise-check](promise-check.md) | The independent check of the promises. |
+| [relay-promise-check](relay-promise-check.md) | The same check of the relay path, and of the tests that it changed. |
 | [changed-tests](changed-tests.md) | Whether eight changes left the tests as strict as before. |
 | [relay-review](relay-review.md) | What a review of the votes that workers sign, and of relays, found. |
 | [gateway](gateway.md) | One run for each key on the public SDK, and a gateway's rate, latency and memory. |
