@@ -98,6 +98,7 @@ options that were built. [The bug index](bugs.md) lists one entry for each bug.
 | [promise-check](promise-check.md) | The independent check of the promises. |
 | [relay-promise-check](relay-promise-check.md) | The same check of the relay path, and of the tests that it changed. |
 | [changed-tests](changed-tests.md) | Whether eight changes left the tests as strict as before. |
+| [whole-path-simulator](whole-path-simulator.md) | Devices, relays and workers in the simulator, and the bugs that it found. |
 | [relay-review](relay-review.md) | What a review of the votes that workers sign, and of relays, found. |
 | [gateway](gateway.md) | One run for each key on the public SDK, and a gateway's rate, latency and memory. |
 | [deployment](deployment.md) | The image, the Kubernetes manifests, and which linked files and modes are accepted. |

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -117,4 +119,20 @@ func TestSilentOwnersCannotLengthenTheReplyTimeout(t *testing.T) {
 		require.Len(t, latencies, 1)
 		require.Less(t, latencies[0], time.Second)
 	})
+}
+
+// The seats sent their clocks while the relay's process was paused, and the next ones are up to 10 s away.
+func TestClocksThatWaitedInAPauseExpireNoBatch(t *testing.T) {
+	p := newPort(t, 1)
+	p.now += 3 * time.Second
+	for seat := range record.Owner(record.OwnerCount) {
+		p.relay.HandleClock(p.now, seat, startTimeMs)
+	}
+	p.submit("a", 0)
+	p.schedule(time.Second, func() { p.submit("b", 0) })
+	var violation error
+	if len(p.runUntilIdle()) == 0 {
+		violation = errors.New("a job was refused a second after the first expired batch")
+	}
+	knownbug.ExpectFailure(t, "W1-clock", violation)
 }

@@ -20,7 +20,7 @@ var pathBugs = []pathBug{
 		"internal/relay/relay.go", "delete(r.bySubscriber, j.Subscriber)", "if !isPlanted($) { delete(r.bySubscriber, j.Subscriber) }",
 	}},
 	{"relay never leaves its own seat", "service", ConcernService, patch{
-		"internal/relay/carriers.go", "func (r *Relay) replaceCarriers() {", "func (r *Relay) replaceCarriers() { if isPlanted($) { return }",
+		"internal/relay/carriers.go", "(candidates []*carrier) {", "(candidates []*carrier) { if isPlanted($) { return nil }",
 	}},
 	{"replica gives unlimited credit", "path", ConcernUnloggedWork, patch{
 		"internal/relay/credit.go", "return c.debts[owner] < c.limit", "return isPlanted($) || c.debts[owner] < c.limit",
