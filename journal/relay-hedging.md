@@ -104,7 +104,17 @@ On one machine of 32 cores. Times are in ms. Other work shared the cores in some
 | `slow-seats`, worst owner | 1,717 to 4,567 | 2,148 against 354 without faults, with 779 refusals and 89% use; 723 with none (4,325 at 15% steal, 61,000 at 58%) | Twice plus 50, none, 70% | **Missed** |
 | `slow-seat-attacked` | 834 to 1,488 | 17,000 to 33,000 | 400 | **Missed, and far worse** |
 
-`relay-death` ran only at 400 jobs/s, where the p99 was 749 and 292 against 355 and 366 without the fault. The memory for 100,000 devices was not measured.
+`relay-death` ran six times on new seeds, on quiet cores. Two runs were still draining a backlog when the measurement's limit of 110 s ended them. In the other four every job was certified:
+
+| Seed | Interrupted jobs' p99 | Less the lost run | p99 without the fault | p99 of all jobs with it | Refusals |
+|---|---:|---:|---:|---:|---:|
+| 533 | 833 | 428 | 590 | 11,697 | 17,266 |
+| 506 | 909 | 510 | 585 | 5,793 | 6,221 |
+| 391 | 806 | 698 | 457 | 528 | 0 |
+| 640 | 993 | 795 | 18,341 | 11,038 | 18,854 |
+
+So a death costs the interrupted jobs 243 to 349 ms, against a target of 250: **missed**. Seed 640 passes only because its reference collapsed, without any fault. The case's targets also overlook the backlog
+that follows in most runs. The memory for 100,000 devices was not measured.
 
 ## What stands in the way
 

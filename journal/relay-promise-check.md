@@ -53,6 +53,9 @@ Six further runs exceeded the CPU:
   That fits the documented limit for workers that lose their CPU time, but is not traced further.
 - In the first run with the race detector, two restarted workers exited, and their logs were not kept. They had no panic. Other tests could then take the recorder's ports, as they did once at a start. No worker exited once it reserved them.
 
+Six of these runs were repeated at 1fd74f96, after the last fixes, by the author of the relay with the unchanged recorder: staged deaths of relays, random ones, lost quorums, the own seat down, liars, and amendments.
+Of 6,238 jobs, all were certified but 134 in the run that revoked a device. The only find was 39 inputs that had bypassed the relays and were not kept while the seat was down.
+
 ## Finds
 
 | Find | State |
