@@ -92,6 +92,13 @@ These are the verdicts on the tests that changed from e86466d to 8357fa88. Chang
 | The commit rule, the naive oracle, certificates, the lab's scenarios | As strict, for the new rules. Evidence without its job is now invalid. |
 | `TestJobsAreCertifiedWithTwoSeatsKilled` | It now kills those owners' workers too, since they can vote without their seats. As strict. |
 
+**From 8357fa88 to 91c65329,** another model that wrote none of the code found no loosened assertion, limit or seed count, and two weaker tests. Both are open.
+
+| Test | Verdict |
+|---|---|
+| The simulator's uploads without a relay (0af10e94) | **A lighter workload.** Jobs failed with all offers in parallel, which was heavier than the SDK, so the model now makes one at a time. The SDK does that only for the first copy of a large input that is on time, and otherwise runs up to three transfers. The congestion from those is not simulated. |
+| The planted bug "relay never leaves its own seat" (1fd74f96) | Slightly weaker: the patch now disables every race, which is easier to detect. |
+
 **The kernels' tests, from 392890d to e86466d,** were read only briefly. The truncation test is as strict: a cut file must be rejected or give the same pixels. The tests of cold-chain's vocabulary went with that vocabulary.
 Two inputs were taken out of the generated defects, and are now read with the line listed in `ignored_lines`: the footer `Out of range,15.5`, which gives `excursion_count` 0, and a time zone in Finnish.
 That is weaker, and [cold-chain-grammar.md](cold-chain-grammar.md) says so.
