@@ -19,7 +19,8 @@ The barrier also solves the other faults. Keys derive from the cluster directory
 soon as another coordinator answers, and no node starts before all ports are free. Fresh keys for each run would also have told the runs apart, but
 would need files on every machine each time, and would not free the ports. A process waits for its own run, so one shell loop alternates builds.
 
-The build of 392890d has no coordinator. For comparisons, this lab's commits were applied to it without the tracing: commit cee7ac7, on the branch `lab-on-392890d`.
+The build of 392890d has no coordinator. For comparisons, [a script](patches/build-lab-on-392890d.sh) applies this lab's commits to it, without the tracing.
+That build reads today's traces and fault actions, but rejects the behaviors added after `withhold_cautiously`. It needs a cluster directory from its own `prepare`.
 
 ## Rehearsals
 
