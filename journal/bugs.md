@@ -63,6 +63,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | R4 | [Two wiped seats do not recover while a third is down](bug-r4-two-wiped-and-one-down.md) | open |
 | T3 | [The scheduler's tests had weaker limits with equal shares](bug-t3-limits-with-equal-shares.md) | partly fixed |
 | RP1 | [Two owners can triple a relay's input timeout](relay-promise-check.md#finds) | open |
+| RP2 | [Two owners that forward late still get 5% of the jobs together](relay-promise-check.md#finds) | open |
 | T4 | [The open work may take three owners 10.5 s instead of 8.5](bug-t4-open-work.md) | open |
 | T8 | [Some tests were likely to fail now and then](bug-t8-flaky-tests.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](bug-y1-resend-on-new-connection.md) | partly fixed |

@@ -63,6 +63,7 @@ Of 6,238 jobs, all were certified but 134 in the run that revoked a device. The 
 | **Without a relay, an outage of 1.6 s failed an accepted job** on a 2 Mbit/s uplink, as `input_unavailable`. The device tried once to resume, and then discarded the prefix. e86466d certified it; the test cases had been deleted. | Fixed. The device tries that worker again, and cancels the copies that are behind it. |
 | A job that waited for the acks of earlier ones was refused with "the uplink is busy". | Fixed: `TestJobBehindASlowLogDoesNotBlameTheUplink`. |
 | **RP1.** Two owners that take each input at 90% of the relay's timeout raise it from 30 to 90 ms in the model. The deleted planner used the third-slowest owner. Dropping the samples of outliers gave 63 ms, but delayed 826 of 4,000 jobs instead of 513, so that was not kept. | Open: `TestTwoOwnersCannotLengthenTheTimeout`. |
+| **RP2.** Two owners that forward at 90% of that timeout make 4.5 to 6.1% of the jobs late in the model. The relay avoids them as forwarders, but still places 4.2 to 5.9% of the jobs on both, against 5.5 to 9.2% without an attack, and then one forwards to the other. RP1 is not the cause: the share is the same at 200%, where the timeout stays at its usual 12 ms. | Open: `TestForwarderThatStaysJustBelowTheTimeoutIsAvoided`. |
 | A device stays at a relay that takes 100 KB/s on each connection, and its jobs waited up to 11.5 s. The deleted path probes compared workers. | A [limit](../docs/relays.md#limits). No job failed. |
 | 31 and 48 inputs that had bypassed all relays were not kept. In the run whose logs were read, the seat had returned by a snapshot. | [Documented](../docs/claims.md#what-is-not-guaranteed). |
 | 46 and 2 inputs were not kept under random kills of relays on saturated cores. | Probably the documented loss of a crashed worker's queue; not traced. |
@@ -80,7 +81,7 @@ These are the verdicts on the tests that changed from e86466d to 8357fa88. Chang
 | `TestCollectOfAnOldJobUploadsTheInputOfALaterRequest`, `TestProcessThatCollectsNoJobFailsNoLaterRequest` | Weaker: they passed if the job was never sent. They and two others now continue the stopped process after the deadline, and require a certificate. The first is `TestCollectOfAnOldJobFailsNoLaterRequest`. |
 | `TestWorkerWithAWrongAdvertisedAddressIsNamedAndFailsNoJob` | The naming was removed, as the changelog says. The rest is as strict, and now has large inputs and a rival's relay too. |
 | The four tests of a worker with a slow link, and those of `seat/traffic` | Their mechanism is gone. The relay's model covers avoidance, moves and refusals. No test with real processes has a saturated link. |
-| The chain planner's five tests | Three are covered by `TestJobsPassTwoOwnersThatAcceptAndDelay` and `TestRelaySendsEachInputOnce`. The two with an adaptive attacker had no successor, and are back under their names. One is RP1. The other bounds latency instead of the exposed share: up to 6% of the jobs are late, where the planner exposed under 1%. |
+| The chain planner's five tests | Three are covered by `TestJobsPassTwoOwnersThatAcceptAndDelay` and `TestRelaySendsEachInputOnce`. The two with an adaptive attacker had no successor, and are back under their names. One is RP1. The other bounded latency, and let 10% of the jobs be late. The planner's bound is back in `TestHonestReplicasRarelyDependOnASlowForwarder`: under 1% of the jobs have a liar forward to an honest worker. It holds for the sum of eight seeds, at 0.5%; the worst seed has 1.2%. A bound of 1% on late jobs, which the planner never had, fails: RP2. |
 | `TestTricklingRelayIsBypassed` | Its successor had no time limit. `TestDeviceLeavesTheOnlyRelayThatTrickles` has the old 5 s. |
 | `TestTricklingConnectionIsReplaced`, the other path probes, the tests of second copies | No successor for the fallback, whose limits [sdk.md](../docs/sdk.md#without-a-relay) states. On the relay path a slow connection fails no job. |
 | `TestStalledLogGetsAtMostFourCopies` | Looser by one copy, because a race now takes a third rival. It is still the design's exact bound. Accepted. |
@@ -92,12 +93,12 @@ These are the verdicts on the tests that changed from e86466d to 8357fa88. Chang
 | The commit rule, the naive oracle, certificates, the lab's scenarios | As strict, for the new rules. Evidence without its job is now invalid. |
 | `TestJobsAreCertifiedWithTwoSeatsKilled` | It now kills those owners' workers too, since they can vote without their seats. As strict. |
 
-**From 8357fa88 to 91c65329,** another model that wrote none of the code found no loosened assertion, limit or seed count, and two weaker tests. Both are open.
+**From 8357fa88 to 91c65329,** another model that wrote none of the code found no loosened assertion, limit or seed count, and two weaker tests. The first is open.
 
 | Test | Verdict |
 |---|---|
 | The simulator's uploads without a relay (0af10e94) | **A lighter workload.** Jobs failed with all offers in parallel, which was heavier than the SDK, so the model now makes one at a time. The SDK does that only for the first copy of a large input that is on time, and otherwise runs up to three transfers. The congestion from those is not simulated. |
-| The planted bug "relay never leaves its own seat" (1fd74f96) | Slightly weaker: the patch now disables every race, which is easier to detect. |
+| The planted bug "relay never leaves its own seat" (1fd74f96) | Weaker: the patch disabled every race, and the first seed caught it. The earlier patch is restored as "relay never replaces its carriers". Seed 95 catches it, and the first 120 pass without it. |
 
 **The kernels' tests, from 392890d to e86466d,** were read only briefly. The truncation test is as strict: a cut file must be rejected or give the same pixels. The tests of cold-chain's vocabulary went with that vocabulary.
 Two inputs were taken out of the generated defects, and are now read with the line listed in `ignored_lines`: the footer `Out of range,15.5`, which gives `excursion_count` 0, and a time zone in Finnish.

@@ -55,13 +55,13 @@ func TestJobsPassTwoOwnersThatAcceptAndDelay(t *testing.T) {
 	}
 }
 
-// runJustBelowTheTimeout lets two owners delay each transfer by 90% of the relay's present timeout. It returns that timeout's peak as a multiple of its first value.
-func (p *port) runJustBelowTheTimeout(count int, newModel func(delay time.Duration) workerModel) (latencies []time.Duration, timeoutFactor float64) {
+// runAdaptiveAttack lets two owners delay each transfer by timeoutPercent of the relay's present timeout. It returns that timeout's peak as a multiple of its first value.
+func (p *port) runAdaptiveAttack(count int, timeoutPercent int, newModel func(delay time.Duration) workerModel) (latencies []time.Duration, timeoutFactor float64) {
 	getTimeout := func() time.Duration { return minInputTimeout + p.relay.hedger.inputLag.getTimeout() }
 	initialTimeout := getTimeout()
 	p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
 		if timeoutFactor = max(timeoutFactor, float64(getTimeout())/float64(initialTimeout)); isLiar(id) {
-			return newModel(getTimeout() * 9 / 10)
+			return newModel(getTimeout() * time.Duration(timeoutPercent) / 100)
 		}
 		return workerModel{}
 	}
@@ -70,21 +70,43 @@ func (p *port) runJustBelowTheTimeout(count int, newModel func(delay time.Durati
 	return latencies, timeoutFactor
 }
 
+func newSlowForwarder(delay time.Duration) workerModel { return workerModel{forwardingDelay: delay} }
+
 func TestForwarderThatStaysJustBelowTheTimeoutIsAvoided(t *testing.T) {
 	const count = 5 * jobCount
+	var longestP99 time.Duration
 	forEachSeed(t, func(p *port) {
-		latencies, _ := p.runJustBelowTheTimeout(count, func(delay time.Duration) workerModel { return workerModel{forwardingDelay: delay} })
+		latencies, _ := p.runAdaptiveAttack(count, 90, newSlowForwarder)
 		require.Len(t, latencies, count)
 		require.Less(t, latencies[count*9/10], maxTimelyLatency)
 		require.Less(t, latencies[count*99/100], maxTimelyLatency+2*minInputTimeout)
 		require.Less(t, p.sentInputCount, count*115/100)
+		longestP99 = max(longestP99, latencies[count*99/100])
 	})
+	var violation error
+	if longestP99 >= maxTimelyLatency {
+		violation = fmt.Errorf("the p99 of added latency is %v, expected under %v", longestP99, maxTimelyLatency)
+	}
+	knownbug.ExpectFailure(t, "RP2", violation)
+}
+
+func TestHonestReplicasRarelyDependOnASlowForwarder(t *testing.T) {
+	const count = 5 * jobCount
+	for _, timeoutPercent := range []int{95, 200} {
+		exposedCount := 0
+		forEachSeed(t, func(p *port) {
+			p.runAdaptiveAttack(count, timeoutPercent, newSlowForwarder)
+			exposedCount += p.exposedCount
+			require.Less(t, p.sentInputCount, count*115/100, "timeoutPercent %d", timeoutPercent)
+		})
+		require.Less(t, exposedCount, seedCount*count/100, "timeoutPercent %d", timeoutPercent)
+	}
 }
 
 func TestTwoOwnersCannotLengthenTheTimeout(t *testing.T) {
 	var longestFactor float64
 	forEachSeed(t, func(p *port) {
-		_, factor := p.runJustBelowTheTimeout(5*jobCount, func(delay time.Duration) workerModel { return workerModel{inputDelay: delay} })
+		_, factor := p.runAdaptiveAttack(5*jobCount, 90, func(delay time.Duration) workerModel { return workerModel{inputDelay: delay} })
 		longestFactor = max(longestFactor, factor)
 	})
 	require.Less(t, longestFactor, 5.0)

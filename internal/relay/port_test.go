@@ -94,6 +94,8 @@ type port struct {
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
+	// exposedCount counts the inputs that a liar had to forward to an honest worker.
+	exposedCount int
 }
 
 func newEndpoint(id record.WorkerID) record.Endpoint {
@@ -207,6 +209,9 @@ func (p *port) performEffect(effect Effect) {
 		p.deliverToPeer(effect.Peer, &effect.Message)
 	case Feed:
 		p.sentInputCount++
+		if isLiar(effect.Replica.Worker) && slices.ContainsFunc(effect.ForwardTo, func(id record.WorkerID) bool { return !isLiar(id) }) {
+			p.exposedCount++
+		}
 		p.transferInput(p.jobs[effect.RequestDigest], record.WorkerID{}, effect.Replica.Worker, effect.ForwardTo)
 	case SendToSeat:
 		p.deliverToSeat(effect)

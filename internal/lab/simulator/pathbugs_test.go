@@ -19,7 +19,7 @@ var pathBugs = []pathBug{
 	{"relay keeps the subscribers of ended jobs", "path", ConcernLeak, patch{
 		"internal/relay/relay.go", "delete(r.bySubscriber, j.Subscriber)", "if !isPlanted($) { delete(r.bySubscriber, j.Subscriber) }",
 	}},
-	{"relay never leaves its own seat", "service", ConcernService, patch{
+	{"relay never replaces its carriers", "service", ConcernService, patch{
 		"internal/relay/carriers.go", "(candidates []*carrier) {", "(candidates []*carrier) { if isPlanted($) { return nil }",
 	}},
 	{"replica gives unlimited credit", "path", ConcernUnloggedWork, patch{
