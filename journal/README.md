@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
 describes the code when it was written; [`docs/`](../docs) describes the present. [`patches/`](patches) holds rejected
-options that were built, and scripts for measurements. [The bug index](bugs.md) lists one entry for each bug.
+options that were built, and scripts for measurements. [The bug index](bugs/README.md) lists one entry for each bug.
 
 | Entry | Subject |
 |---|---|

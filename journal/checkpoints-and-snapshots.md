@@ -31,7 +31,7 @@ signatures, and two liars could make one snapshot after another final without an
 The honest signers of two consecutive snapshots share a seat, since each set has three of five. That seat computed the first
 snapshot's interval, and could not drop it before a later snapshot was final. So it has stored that interval.
 That can be the only honest copy. The entries are still lost if that seat loses its disk before a peer has fetched them, and the other signers then install a later snapshot.
-For that reason the third option [later replaced this one](bug-k1-one-honest-copy.md).
+For that reason the third option [later replaced this one](bugs/k1-one-honest-copy.md).
 
 The first version would have added a halt. An idle or paused log has no heights but snapshots, so seats that wait for a signature
 no longer get an anchor from later heights. A seat that is asked for a height that its ledger lacks therefore sends its last final checkpoint

@@ -11,7 +11,7 @@ read log became wrong, and if no ordinary export is known that it rejects.
 | Unlabelled logs rejected, of 4,142 | 818 | 818 |
 
 With further rules, 49 suspect logs were read and still 112 valid ones rejected. Those rules were undone, because logs outside the gate
-showed [N39-1](bug-n39-1-disconnected-channel-certified.md), [N39-2](bug-n39-2-cargo-offsets-ignored.md) and [N39-3](bug-n39-3-ordinary-rows-rejected.md).
+showed [N39-1](bugs/n39-1-disconnected-channel-certified.md), [N39-2](bugs/n39-2-cargo-offsets-ignored.md) and [N39-3](bugs/n39-3-ordinary-rows-rejected.md).
 
 ## The 63, by cause
 

@@ -60,7 +60,7 @@ The simulator passed seeds 1 to 5,000 with amendments, on an earlier version of 
 
 ## Retired keys
 
-A review found four problems, whose tests and later fixes are in [K2](bug-k2-retired-keys.md). The first three need five keys of an ended epoch.
+A review found four problems, whose tests and later fixes are in [K2](bugs/k2-retired-keys.md). The first three need five keys of an ended epoch.
 
 | Finding | Result |
 |---|---|

@@ -5,7 +5,7 @@
 [Each process sent](sdk-outbox.md) the requests before its own, and uploaded only its own inputs. So one process could start the deadline of another's job. Assistance, heartbeat and progress files, and
 the takeover of uploads made up for that, and four bugs stayed open (N13-4, N49-4, N56-1, N56-2). Through a relay, a request and its input travel together and in order, which that design cannot do.
 
-A restored directory recognized an earlier run by content, capture time, wall clocks and marker files. After a step of a clock a job [ran twice](bug-k14-archived-job-runs-twice.md).
+A restored directory recognized an earlier run by content, capture time, wall clocks and marker files. After a step of a clock a job [ran twice](bugs/k14-archived-job-runs-twice.md).
 
 ## Who sends
 

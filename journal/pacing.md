@@ -162,4 +162,4 @@ Uploads without a relay still start again from the first byte.
 
 A review then found that each replaced connection restarted the wait before the offers to the replicas, so a trickling relay could fail a job that had succeeded before. 9fca575 corrects that.
 With it, the 48 devices again had no failure in three runs, but **the 150 devices had 4** in one run. Needless replacements also cost up to 2.4 s after an uplink slows down, so an upload that needs 22 s can now fail.
-[K15](bug-k15-uplink-slows-down.md) later corrected that.
+[K15](bugs/k15-uplink-slows-down.md) later corrected that.

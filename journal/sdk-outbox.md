@@ -18,7 +18,7 @@ process holds `flock` on the entry's input file. An unlocked entry is taken over
 locked one is only forwarded, so concurrent processes do not upload each other's inputs. Twelve
 `tallyport submit` commands at once on one directory got twelve consecutive IDs, all certified.
 
-[D5](bug-d5-stopped-process-holds-lock.md), [D12](bug-d12-descriptor-for-each-job.md) and [K14](bug-k14-archived-job-runs-twice.md) later replaced both locks, and the note of an answer below.
+[D5](bugs/d5-stopped-process-holds-lock.md), [D12](bugs/d12-descriptor-for-each-job.md) and [K14](bugs/k14-archived-job-runs-twice.md) later replaced both locks, and the note of an answer below.
 [One sender](one-sender.md) then replaced the rule that each process sends.
 
 ## Decisions that came from edge cases

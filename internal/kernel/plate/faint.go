@@ -7,7 +7,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
-// These are in thousandths of the contrast. journal/bug-n26-5-horizontal-shadow.md has the measurements.
+// These are in thousandths of the contrast. journal/bugs/n26-5-horizontal-shadow.md has the measurements.
 const (
 	minTextureError = 60
 	// maxClutter is the root mean square of a character with a tenth of the contrast, less a margin.

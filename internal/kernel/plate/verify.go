@@ -11,7 +11,7 @@ import (
 )
 
 // Errors are in thousandths of the contrast. Noise and blur affect every glyph of a line, and a defect
-// only some, so a limit follows from the line's median. journal/bug-w8-plate-misread.md has the measurements.
+// only some, so a limit follows from the line's median. journal/bugs/w8-plate-misread.md has the measurements.
 const (
 	errorScale = 1000
 	// A cell may be off by baseCellError plus 1.5 times the median of the glyphs' worst cells, and by maxCellError at most.

@@ -1,5 +1,0 @@
-# N2-6: `--resume` restarted a long upload, and the job failed
-
-State: fixed
-
-Found on real processes by a model that wrote none of the code. It shares its cause, fix and tests with [another entry](bug-n2-3-second-process-restarts-upload.md).
