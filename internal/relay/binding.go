@@ -33,12 +33,18 @@ type binding struct {
 	silenceCount                              int
 	// silences holds the longest timeout that each owner has exceeded.
 	silences [record.OwnerCount]time.Duration
-	// fullOwners have replied Full.
-	fullOwners [record.OwnerCount]bool
+	// fullOwners have replied Full. hasFullLink is whether a worker has replied LinkFull.
+	fullOwners  [record.OwnerCount]bool
+	hasFullLink bool
 	// isDeferred is true while the job waits without replicas for its input, for that of an earlier job, or for an ack that it has had before.
 	isDeferred bool
 	// boundAt is when the job had its first three replicas, or 0.
 	boundAt time.Duration
+	// resumeAt is 0 unless the job waits for a better candidate, or has no run and waits for the links.
+	resumeAt time.Duration
+	// queuedAt is when the job entered the sendQueue, behind precedingBytes, or 0.
+	queuedAt       time.Duration
+	precedingBytes int
 }
 
 // binder is what a relay has learned from its own offers.
@@ -98,17 +104,23 @@ func (r *Relay) SetOwnLoad(now time.Duration, runCount int) {
 
 // completeBinding sends the offers that j lacks, or refuses it. The earlier replicas get the new list, since they forward the input.
 func (r *Relay) completeBinding(j *job) {
+	if len(j.runs) == 0 && r.now < j.resumeAt {
+		return
+	}
+	j.resumeAt = 0
 	switch earlierCount := len(j.runs); {
-	case earlierCount == record.VoteQuorum:
-		if j.countRuns(func(open *run) bool { return open.isAccepted }) == record.VoteQuorum {
+	case earlierCount >= record.VoteQuorum:
+		if r.selectReplicas(j) {
 			j.boundAt = r.now
 			r.emit(TraceBinding{j.RequestDigest, record.VoteQuorum})
 			r.measureOwnSlots(j)
 		}
 	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
+	case len(j.runs) == 0 && r.postponeBinding(j):
 	case len(j.runs) == 0 && r.awaitsLog(j), r.awaitsProposal(j):
 	case r.addFirstRuns(j):
+		r.addCandidates(j)
 		workers := j.listWorkers()
 		for index, open := range j.runs {
 			if open.hasStaleList = index < earlierCount && !open.isAccepted; !open.hasStaleList {
@@ -118,6 +130,8 @@ func (r *Relay) completeBinding(j *job) {
 	case countTrue(j.fullOwners[:]) >= record.VoteQuorum:
 		r.binder.fullUntil = r.now + replyValidity/2
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
+	case j.hasFullLink:
+		r.awaitLinks(j)
 	default:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "no three owners' workers accept the job"))
 	}
@@ -132,9 +146,12 @@ func countTrue(conditions []bool) (count int) {
 	return count
 }
 
-// listWorkers returns those of the first three runs.
+// listWorkers returns the candidates, or once the job is bound its first three replicas.
 func (b *binding) listWorkers() []record.WorkerID {
-	workers := make([]record.WorkerID, min(len(b.runs), record.VoteQuorum))
+	workers := make([]record.WorkerID, len(b.runs))
+	if b.boundAt != 0 {
+		workers = workers[:min(len(workers), record.VoteQuorum)]
+	}
 	for index := range workers {
 		workers[index] = b.runs[index].Worker
 	}
@@ -150,7 +167,7 @@ func (r *Relay) addFirstRuns(j *job) bool {
 		j.silentWorkers = nil
 	}
 	lastLeniency := maxLeniency
-	if countTrue(j.fullOwners[:]) > 0 {
+	if countTrue(j.fullOwners[:]) > 0 || j.hasFullLink {
 		lastLeniency = 1
 	}
 	return r.addRuns(j, record.VoteQuorum-len(j.runs), lastLeniency)
@@ -206,6 +223,7 @@ func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessa
 		}
 	default:
 		j.fullOwners[offered.Worker.Owner] = j.fullOwners[offered.Worker.Owner] || reply.Verdict == relayprotocol.Full
+		j.hasFullLink = j.hasFullLink || reply.Verdict == relayprotocol.LinkFull
 		j.failedWorkers = append(j.failedWorkers, offered.Worker)
 		r.failOffer(j, offered)
 	}
@@ -221,10 +239,11 @@ func countOwners(workers []record.WorkerID) int {
 
 func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage) {
 	offered.isAccepted, offered.isHeld = true, reply.Verdict == relayprotocol.Held
+	offered.linkWait = min(time.Duration(reply.LinkWaitUs)*time.Microsecond, maxQueueWait)
 	if offered.mayQueue {
 		wait := min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait)
 		// A wait beyond those of the other owners counts as lateness.
-		offered.wait = min(wait, 2*r.binder.getUsualWait(r.now)+minVoteTimeout)
+		offered.reportedWait, offered.wait = wait, min(wait, 2*r.binder.getUsualWait(r.now)+minVoteTimeout)
 		if !offered.isShadow && !r.isOwn(offered) {
 			r.recordDelay(offered.Worker, 0, wait-offered.wait)
 		}

@@ -11,20 +11,28 @@ import (
 // No job depends on a forwarder, since the relay itself feeds a replica that does not confirm the input in time.
 
 const (
-	// A transfer's lag is taken to be proportional to the input's size plus latencyBytes.
+	// A transfer's lag is taken to be proportional to latencyBytes plus the input's size and what the relay was still sending before it.
 	latencyBytes = 1 << 20
 	// minInputTimeout is added to the timeout that the usual lag gives.
 	minInputTimeout = 10 * time.Millisecond
 )
 
-// getSizeFactor returns the lag of the job's input as a multiple of that of an empty one.
-func (j *job) getSizeFactor() float64 { return 1 + float64(j.Request.InputBytes)/latencyBytes }
+// computeSizeFactor returns the lag of byteCount as a multiple of that of an empty input.
+func computeSizeFactor(byteCount int) float64 { return 1 + float64(byteCount)/latencyBytes }
+
+func (j *job) getSizeFactor() float64 {
+	return computeSizeFactor(j.precedingBytes + int(j.Request.InputBytes))
+}
 
 func (r *Relay) getInputDueAt(j *job, open *run) time.Duration {
 	if j.inputAt == 0 || open.fedAt == 0 {
 		return 0
 	}
-	return max(j.inputAt, open.routedAt) + minInputTimeout + time.Duration(j.getSizeFactor()*float64(r.hedger.inputLag.getTimeout()))
+	linkWait := open.linkWait
+	if open.dependsOnForwarder() {
+		linkWait = max(linkWait, open.forwarder.linkWait)
+	}
+	return max(j.inputAt, open.routedAt) + linkWait + minInputTimeout + time.Duration(j.getSizeFactor()*float64(r.hedger.inputLag.getTimeout()))
 }
 
 // feedRuns routes the input to the accepted runs that lack it. A later run replaces a late one, so it waits for no forwarder.
@@ -48,7 +56,7 @@ func (r *Relay) feedRuns(j *job) {
 		case j.inputAt != 0 || !j.IsAcked:
 			unfed = append(unfed, open)
 			mayForward := j.ack == nil && open.Worker.Owner != r.Directory.owner
-			if mayForward && (forwarder == nil || r.getWorkerDelay(open.Worker) < r.getWorkerDelay(forwarder.Worker)) {
+			if mayForward && (forwarder == nil || r.estimateDelay(j, open) < r.estimateDelay(j, forwarder)) {
 				forwarder = open
 			}
 		}
@@ -83,6 +91,7 @@ func (r *Relay) stopFeeding(j *job, open *run) {
 	if open.awaitsInput() {
 		open.inputAt = r.now
 		r.binder.findWorker(open.Worker).bytesInFlight -= uint64(j.Request.InputBytes)
+		r.reviewSendQueue(j)
 	}
 }
 

@@ -54,6 +54,8 @@ type workerModel struct {
 	inputDelay, forwardingDelay               time.Duration
 	withholdsVotes, withholdsReceipts, forges bool
 	forgesOutputs                             bool
+	// linkWait is what its replies report, after replyDelay.
+	linkWait, replyDelay time.Duration
 }
 
 type timedEvent struct {
@@ -78,6 +80,8 @@ type port struct {
 	// getWorker may be nil.
 	getWorker  func(record.WorkerID) workerModel
 	inputBytes uint32
+	// getLinkDelay, if not nil, queues a transfer on the relay's link.
+	getLinkDelay func() time.Duration
 	// replyDelay is that of other owners.
 	replyDelay time.Duration
 	isAcked    bool
@@ -238,7 +242,9 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 		return
 	}
 	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Verdict: verdict, HasInput: j.holders[peer.Worker]}
-	p.schedule(p.getHopDelay()+time.Duration(min(peer.Worker.Owner, 1))*p.replyDelay, func() {
+	model := p.getWorkerModel(peer.Worker)
+	reply.LinkWaitUs = uint32(model.linkWait.Microseconds())
+	p.schedule(p.getHopDelay()+model.replyDelay+time.Duration(min(peer.Worker.Owner, 1))*p.replyDelay, func() {
 		if j.releaseCounts[peer.Worker] == releaseCount { // The model drops the reply to an offer that was withdrawn.
 			p.relay.HandlePeerMessage(p.now, peer.TLSKey, reply)
 		}
@@ -263,6 +269,9 @@ func (p *port) transferInput(j *modelJob, sender, receiver record.WorkerID, forw
 	} else if !j.holders[sender] {
 		p.schedule(max(time.Millisecond, (p.now-j.submittedAt)/100), func() { p.transferInput(j, sender, receiver, forwardTo) })
 		return
+	}
+	if p.getLinkDelay != nil && sender == (record.WorkerID{}) {
+		from.inputDelay += p.getLinkDelay()
 	}
 	p.schedule(p.getHopDelay()+from.inputDelay+from.forwardingDelay+to.inputDelay, func() {
 		if p.receiveInput(j, receiver); !to.withholdsReceipts {

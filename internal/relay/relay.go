@@ -79,6 +79,9 @@ type Relay struct {
 	carriers carriers
 	balancer balancer
 	backlog  backlog
+
+	link      linkMeter
+	sendQueue sendQueue
 }
 
 // Stats counts a Relay's events.
@@ -116,7 +119,7 @@ func New(owner record.Owner, key record.PublicKey, policy placement.Policy) *Rel
 		Directory: Directory{owner: owner, key: key, deviceKeys: map[string]record.PublicKey{}}, Policy: policy,
 		byDigest: map[record.Digest]*job{}, byTag: map[uint32]*job{}, bySubscriber: map[Subscriber]*job{},
 		unsent: map[record.DeviceID][]*job{}, refusals: map[record.DeviceID]refusal{},
-		binder: newBinder(), hedger: newHedger(), carriers: newCarriers(owner),
+		binder: newBinder(), hedger: newHedger(), carriers: newCarriers(owner), link: linkMeter{transfers: map[record.Digest]*incomingTransfer{}},
 	}
 }
 
@@ -168,6 +171,7 @@ func (r *Relay) reviewJob(j *job) {
 		if j.boundAt != 0 {
 			r.startHedges(j)
 			r.feedRuns(j)
+			r.enterSendQueue(j)
 		}
 		if j.ack != nil && j.expectsProof() != (j.proofDueAt != 0) {
 			r.awaitOutcome(j)

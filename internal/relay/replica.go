@@ -103,6 +103,12 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	runCount, wait, isFirst := p.estimateWait(owner)
 	reply := relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, RunCount: uint32(runCount), WaitMs: uint32(wait.Milliseconds())}
 	known := p.byDigest[offer.RequestDigest]
+	needsLink, isLinkFull := known == nil && key != directory.key && isStreamed(offer.Request), false
+	if needsLink {
+		var linkWait time.Duration
+		linkWait, isLinkFull = p.relay.link.estimateWait(now, offer.Request, directory)
+		reply.LinkWaitUs = uint32(min(linkWait, maxQueueWait).Microseconds())
+	}
 	switch {
 	case self == nil || !slices.Contains(offer.Replicas, self.Worker) || known == nil && !canRun:
 		reply.Verdict, known = relayprotocol.Declined, nil
@@ -111,8 +117,12 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 		reply.Verdict = relayprotocol.Busy
 	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount:
 		reply.Verdict = relayprotocol.Full
+	case isLinkFull:
+		reply.Verdict = relayprotocol.LinkFull
 	default:
-		known = p.acceptOffer(now, offer, key == directory.key)
+		if known = p.acceptOffer(now, offer, key == directory.key); needsLink {
+			p.relay.link.addTransfer(now, offer.Request, offer.RequestDigest, nil)
+		}
 	}
 	if known == nil {
 		p.emit(SendToPeer{*sender, reply})
@@ -168,6 +178,7 @@ func (p *Replica) countRun(known *replicaRun, sign int) {
 
 // HandleInput reports that the worker has the job's verified input.
 func (p *Replica) HandleInput(now time.Duration, requestDigest record.Digest) {
+	p.relay.link.removeTransfer(now, requestDigest)
 	if known := p.byDigest[requestDigest]; known != nil && known.inputAt == 0 {
 		p.countRun(known, -1)
 		known.inputAt, known.isPending = now, known.isHeld
@@ -269,6 +280,7 @@ func (p *Replica) HandleRelease(now time.Duration, key record.PublicKey, request
 
 // HandleEnd reports that the worker's task has ended. An owner stays in debt for what an unlogged run has used.
 func (p *Replica) HandleEnd(now time.Duration, requestDigest record.Digest) {
+	p.relay.link.removeTransfer(now, requestDigest)
 	known := p.byDigest[requestDigest]
 	if known == nil {
 		return

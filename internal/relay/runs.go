@@ -18,9 +18,11 @@ type run struct {
 	isAccepted            bool
 	// hasStaleList is whether the replicas have changed while the reply was pending. A second offer could get a second verdict.
 	hasStaleList bool
-	// mayQueue is that of the offer. isHeld, replyDelay and wait are those of the reply.
-	mayQueue, isHeld bool
-	replyDelay, wait time.Duration
+	// mayQueue is that of the offer. isHeld and the times are those of the reply.
+	mayQueue, isHeld                   bool
+	replyDelay, reportedWait, linkWait time.Duration
+	// wait is the part of reportedWait for which the relay allows.
+	wait time.Duration
 
 	// fedAt is when the input began to flow toward the worker, and routedAt when it took its present route.
 	fedAt, routedAt time.Duration

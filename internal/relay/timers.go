@@ -36,7 +36,7 @@ func (r *Relay) updateTimer(j *job) {
 		return
 	}
 	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		j.wakeAt = getEarliest(j.expiresAt, j.backlogDueAt, j.getUnbindAt(), j.proposal.dueAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
+		j.wakeAt = getEarliest(j.expiresAt, j.backlogDueAt, j.getUnbindAt(), j.proposal.dueAt, j.resumeAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
 		for _, open := range j.runs {
 			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
 		}

@@ -36,6 +36,8 @@ const (
 	Busy
 	// Full means that the queue of the device's owner is too long.
 	Full
+	// LinkFull means that the inputs of the device's owner exceed its share of the worker's link.
+	LinkFull
 	// Declined covers every other cause, such as a drain or a lack of the kernel.
 	Declined
 )
@@ -58,6 +60,8 @@ type PeerMessage struct {
 	Verdict          Verdict
 	RunCount, WaitMs uint32
 	HasInput         bool
+	// LinkWaitUs is how much later than on an idle link a streamed input would arrive.
+	LinkWaitUs uint32
 	// Vote belongs to PeerVote.
 	Vote *payload.Vote
 }
@@ -77,7 +81,7 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 	switch m.Kind {
 	case PeerOffer:
 		codec.Pointer(c, "request", &m.Request, (*record.Request).Code)
-		codec.List(c, "replicas", &m.Replicas, record.VoteQuorum, (*record.WorkerID).Code)
+		codec.List(c, "replicas", &m.Replicas, record.OwnerCount, (*record.WorkerID).Code)
 		c.Bool(&m.MayQueue)
 	case PeerProof:
 		codec.Optional(c, "ack", &m.Ack, func(ack *record.Ack, c *codec.Codec) {
@@ -95,6 +99,7 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 		c.Uint32(&m.RunCount)
 		c.Uint32(&m.WaitMs)
 		c.Bool(&m.HasInput)
+		c.Uint32(&m.LinkWaitUs)
 	case PeerVote:
 		codec.Pointer(c, "vote", &m.Vote, (*payload.Vote).Code)
 	}

@@ -77,6 +77,9 @@ func (b *Buffer) GetBytes() []byte {
 	return b.data[:filledBytes:filledBytes]
 }
 
+// GetFilledBytes returns the number of bytes that have arrived. It needs no reference.
+func (b *Buffer) GetFilledBytes() int { return int(b.filledBytes.Load()) }
+
 // IsInline reports whether the whole input has at most MaxInlineBytes.
 func (b *Buffer) IsInline() bool { return len(b.data) <= MaxInlineBytes }
 

@@ -14,7 +14,7 @@ func (w *worker) applyConfirmationsLocked(confirmations []seatlink.Confirmation)
 		confirmation := &confirmations[index]
 		t := w.tasks[confirmation.RequestDigest]
 		// Only the whole task has the key that identifies the device's upload.
-		if t == nil || !t.hasHadInput || !t.hasWorkersOf(confirmation) {
+		if t == nil || !t.hasHadInput || !t.keepWorkersOf(confirmation) {
 			missing = append(missing, confirmation.RequestDigest)
 			w.confirmOfferedRunLocked(t, confirmation)
 			continue
@@ -28,9 +28,19 @@ func (w *worker) applyConfirmationsLocked(confirmations []seatlink.Confirmation)
 	}
 }
 
-func (t *task) hasWorkersOf(confirmation *seatlink.Confirmation) bool {
-	return t.Relay != nil && t.Relay.Worker == confirmation.Relay &&
-		slices.EqualFunc(t.Replicas, confirmation.Replicas[:], func(replica record.Endpoint, id record.WorkerID) bool { return replica.Worker == id })
+// keepWorkersOf drops the candidates that confirmation does not name, if the relay's offer had all that it names. It reports whether it did.
+func (t *task) keepWorkersOf(confirmation *seatlink.Confirmation) bool {
+	var replicas []record.Endpoint
+	for _, id := range confirmation.Replicas {
+		if index := slices.IndexFunc(t.Replicas, func(candidate record.Endpoint) bool { return candidate.Worker == id }); index >= 0 {
+			replicas = append(replicas, t.Replicas[index])
+		}
+	}
+	hasAll := t.Relay != nil && t.Relay.Worker == confirmation.Relay && len(replicas) == record.VoteQuorum
+	if hasAll {
+		t.Replicas = replicas
+	}
+	return hasAll
 }
 
 // confirmOfferedRunLocked returns the credit of t, which may be nil, since its job may end before the seat sends the task.

@@ -123,7 +123,7 @@ func (w *worker) acceptRunLocked(accepted *relay.AcceptRun) {
 		return
 	}
 	t := w.openOfferedTaskLocked(accepted.Request, accepted.RequestDigest, accepted.Relay)
-	if !t.isListed && len(accepted.Replicas) >= len(t.Replicas) {
+	if !t.isListed && len(accepted.Replicas) >= min(len(t.Replicas), record.VoteQuorum) {
 		t.Replicas = nil
 		for _, id := range accepted.Replicas {
 			if endpoint := w.relay.Directory.FindWorker(id); endpoint != nil {

@@ -190,6 +190,8 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 	t.receptions = append(t.receptions, r)
 	if !r.offer.Accept(r.buffer) {
 		w.finishReceptionLocked(r, upload.ErrUnknownJob)
+	} else if r.sender.kind != senderAnonymous {
+		w.replica.HandleReception(w.getRelayTime(), t.Request, t.RequestDigest, r.sender.kind == senderDevice, r.buffer.GetFilledBytes)
 	}
 }
 

@@ -153,8 +153,8 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 		if overstater, isOverstated := r.overstatedJobs.findValue(message.RequestDigest); isOverstated {
 			message.RunCount, message.WaitMs = 0, overstatedWaitMs
 			overstater.countVariant("wait")
-		} else if message.RunCount > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
-			message.RunCount, message.WaitMs = 0, 0
+		} else if message.RunCount+message.LinkWaitUs > 0 && r.findLoadLie(peer.Worker.Owner) == r.idle {
+			message.RunCount, message.WaitMs, message.LinkWaitUs = 0, 0, 0
 			r.idle.countVariant("reply")
 		}
 		if variant := r.selectFalseReply(peer.Worker.Owner, message.RequestDigest); message.Verdict == relayprotocol.Accepted && !message.HasInput && variant != "" {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
+	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -64,6 +65,9 @@ func (w *worker) receiveChunk(connection *socket, key record.PublicKey, from *ch
 	default:
 		if x.received.byteCount == 0 && isTrusted {
 			w.setArrivingTransfer(t, x, key)
+		}
+		if x.received.byteCount == 0 && x.inputBytes > upload.MaxInlineBytes {
+			w.replica.HandleReception(w.getUptime(), t.Request, t.RequestDigest, key == record.PublicKey{}, func() int { return x.received.byteCount })
 		}
 		x.received = buffer{arrived.endOffset, x.isCorrupt || x.source.isCorrupt}
 		if status.isFinal = arrived.endOffset == x.inputBytes; status.isFinal {

@@ -151,8 +151,9 @@ func (n *session) sendFalseAnswer(to *subscription) {
 func (w *worker) sendFalsePeerMessage(peer *record.Endpoint, message *relayprotocol.PeerMessage) {
 	s := w.simulation
 	if message.Kind == relayprotocol.PeerReply && s.drawLie(w.owner, lieFalseReplies) {
-		message.Verdict = drawElement(s, relayprotocol.Accepted, relayprotocol.Accepted, relayprotocol.Held, relayprotocol.Busy, relayprotocol.Full, relayprotocol.Declined)
+		message.Verdict = drawElement(s, relayprotocol.Accepted, relayprotocol.Accepted, relayprotocol.Held, relayprotocol.Busy, relayprotocol.Full, relayprotocol.LinkFull, relayprotocol.Declined)
 		message.RunCount, message.WaitMs, message.HasInput = drawElement[uint32](s, 0, 0, 1<<32-1), drawElement[uint32](s, 0, 1<<32-1), s.drawChance(0.3)
+		message.LinkWaitUs = message.WaitMs
 	}
 	if !s.drawLie(w.owner, lieDroppedMessages) {
 		var delay time.Duration

@@ -114,7 +114,7 @@ func (c *checker) observePeerMessage(w *worker, peer *record.Endpoint, message *
 		c.checkVerdict(w, peer, message.Verdict)
 		s.counters[[...]string{
 			relayprotocol.Accepted: "AcceptedOffers", relayprotocol.Held: "HeldOffers", relayprotocol.Busy: "BusyOffers", relayprotocol.Full: "FullOffers",
-			relayprotocol.Declined: "DeclinedOffers",
+			relayprotocol.LinkFull: "FullOffers", relayprotocol.Declined: "DeclinedOffers",
 		}[message.Verdict]]++
 	}
 }

@@ -139,7 +139,7 @@ func (w *worker) acceptRun(accepted *relay.AcceptRun) {
 		return
 	}
 	t := w.openOfferedTask(accepted.Request, accepted.RequestDigest, accepted.Relay)
-	if !t.isListed && len(accepted.Replicas) >= len(t.Replicas) {
+	if !t.isListed && len(accepted.Replicas) >= min(len(t.Replicas), record.VoteQuorum) {
 		t.Replicas = w.findWorkers(accepted.Replicas)
 	}
 	if accepted.MayStart && !t.Runs {
