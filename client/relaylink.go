@@ -204,7 +204,9 @@ func (l *relayLink) handleNotice(body []byte) error {
 			l.pool.HandlePong(now, l.link)
 			c.roundTrip.seed(l.pool.owner, l.pool.GetRoundTrip(now))
 		case relayprotocol.NoticePong:
-			l.pool.HandlePong(now, l.link)
+			if l.pool.HandlePong(now, l.link); notice.IsBacklogMoving {
+				l.pool.HandleBacklog(now, l.link)
+			}
 		case relayprotocol.NoticeUnavailable:
 			if j := l.link.FindJob(notice.Tag); j != nil {
 				l.pool.HandleUnavailable(now, j)

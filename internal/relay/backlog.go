@@ -1,55 +1,125 @@
 package relay
 
-import "time"
-
-// This file keeps new jobs from a log that is behind. More would only lengthen its queues, until their batches expire after their runs.
-
-const (
-	// While a request has had no ack for maxLogDelay, new jobs wait without replicas. They are refused after batchLifetime.
-	maxLogDelay = 500 * time.Millisecond
-	// bindingsPerAck lets the backlog shrink without a burst.
-	bindingsPerAck = 2
+import (
+	"math"
+	"time"
 )
 
-// backlog holds jobs oldest first. Each list may still have some that no longer belong there.
-type backlog struct {
-	// unacked have gone to a seat, and waiting are deferred because of those.
-	unacked, waiting []*job
-}
+// This file limits the jobs that are on their way to an ack. If cores or the log are short, more of them would only lengthen every queue
+// until timeouts add work. The others wait here without replicas, where they cost nothing (journal/cpu-overload.md).
 
-// findOldestUnacked returns nil if every request has its ack.
-func (b *backlog) findOldestUnacked() *job {
-	for len(b.unacked) > 0 && (b.unacked[0].ack != nil || b.unacked[0].hasEnded) {
-		b.unacked[0], b.unacked = nil, b.unacked[1:]
-	}
-	if len(b.unacked) == 0 {
-		return nil
-	}
-	return b.unacked[0]
-}
+const (
+	// The window is minWindow plus the acks of about the last targetAckDelay. So it doubles in each round trip while acks are
+	// quick, and otherwise holds their delay near targetAckDelay.
+	minWindow      = 32
+	targetAckDelay = 500 * time.Millisecond
+	// The window applies only once a job has been in it for burstDuration, so a burst waits for no earlier acks.
+	burstDuration = targetAckDelay / 2
+)
 
-func (r *Relay) isLogBehind() bool {
-	oldest := r.backlog.findOldestUnacked()
-	return oldest != nil && r.now-oldest.firstSentAt >= maxLogDelay
-}
+// jobQueue is oldest first. It may still have jobs that no longer belong there.
+type jobQueue []*job
 
-// awaitsLog reports whether j, which has no run, must wait behind the log or behind the jobs that do.
-func (r *Relay) awaitsLog(j *job) bool {
-	if j.backlogDueAt == 0 && !j.hasLeftBacklog && (r.isLogBehind() || len(r.backlog.waiting) > 0) {
-		j.backlogDueAt, r.backlog.waiting = r.now+batchLifetime, append(r.backlog.waiting, j)
-	}
-	return j.backlogDueAt != 0
-}
-
-// advanceBacklog follows each ack, and each end of a job without one.
-func (r *Relay) advanceBacklog() {
-	b := &r.backlog
-	for count := 0; !r.isLogBehind() && len(b.waiting) > 0 && (count < bindingsPerAck || len(b.unacked) == 0); {
-		j := b.waiting[0]
-		if b.waiting[0], b.waiting = nil, b.waiting[1:]; !j.hasEnded {
-			j.backlogDueAt, j.hasLeftBacklog = 0, true
-			r.reviewJob(j)
-			count++
+// findOldest drops the jobs before the first that matches, and returns that one or nil.
+func (q *jobQueue) findOldest(matches func(*job) bool) *job {
+	for ; len(*q) > 0; (*q)[0], *q = nil, (*q)[1:] {
+		if matches((*q)[0]) {
+			return (*q)[0]
 		}
+	}
+	return nil
+}
+
+// admission is a job's place in the backlog.
+type admission struct {
+	isWaiting, isAdmitted bool
+	// enteredAt is 0 unless the job counts in the window. That also needs its input, since a slow uplink is no overload.
+	enteredAt time.Duration
+}
+
+type backlog struct {
+	waiting, window           jobQueue
+	waitingCount, windowCount int
+	ackCount                  fadingValue
+}
+
+// fadingValue decays exponentially from setAt on.
+type fadingValue struct {
+	value float64
+	setAt time.Duration
+}
+
+func (v fadingValue) getValue(now, timeConstant time.Duration) float64 {
+	return v.value * math.Exp(-float64(now-v.setAt)/float64(timeConstant))
+}
+
+func (r *Relay) isWindowFull() bool {
+	return r.backlog.windowCount >= minWindow+int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
+}
+
+// IsBacklogMoving reports whether jobs wait for the window while others get their acks. A device then has no reason to leave.
+func (r *Relay) IsBacklogMoving(now time.Duration) bool {
+	return r.backlog.waitingCount > 0 && r.backlog.ackCount.value > 0 && now-r.backlog.ackCount.setAt < batchLifetime
+}
+
+// awaitsWindow reports whether j, which has no run, must wait before it is bound.
+func (r *Relay) awaitsWindow(j *job) bool {
+	b := &r.backlog
+	oldest := b.window.findOldest(func(j *job) bool { return j.enteredAt != 0 })
+	switch {
+	case j.isWaiting:
+	case j.isAdmitted: // A deferred job waits once, or it could fall behind the later jobs of its device.
+		r.enterWindow(j)
+	case b.waitingCount > 0 || oldest != nil && r.now-oldest.enteredAt >= burstDuration && r.isWindowFull():
+		j.isWaiting, b.waiting, b.waitingCount = true, append(b.waiting, j), b.waitingCount+1
+	default:
+		j.isAdmitted = true
+		r.enterWindow(j)
+	}
+	return j.isWaiting
+}
+
+// enterWindow follows the admission of j, and its input.
+func (r *Relay) enterWindow(j *job) {
+	if b := &r.backlog; j.isAdmitted && j.inputAt != 0 && j.enteredAt == 0 && j.ack == nil {
+		j.enteredAt, b.window, b.windowCount = r.now, append(b.window, j), b.windowCount+1
+	}
+}
+
+// leaveBacklog follows the ack of j, its end, and the release of its replicas.
+func (r *Relay) leaveBacklog(j *job) {
+	b := &r.backlog
+	if j.isWaiting {
+		b.waitingCount--
+	} else if j.enteredAt != 0 {
+		b.windowCount--
+	}
+	j.isWaiting, j.enteredAt = false, 0
+	b.window.findOldest(func(j *job) bool { return j.enteredAt != 0 })
+}
+
+func (r *Relay) recordAck(j *job) {
+	r.leaveBacklog(j)
+	r.backlog.ackCount = fadingValue{r.backlog.ackCount.getValue(r.now, targetAckDelay) + 1, r.now}
+}
+
+func (b *backlog) findOldestWaiting() *job {
+	return b.waiting.findOldest(func(j *job) bool { return j.isWaiting })
+}
+
+// advanceBacklog follows each event that may have made room in the window.
+func (r *Relay) advanceBacklog() {
+	for j := r.backlog.findOldestWaiting(); j != nil && !r.isWindowFull(); j = r.backlog.findOldestWaiting() {
+		r.leaveBacklog(j)
+		j.isAdmitted = true
+		r.enterWindow(j)
+		r.reviewJob(j)
+	}
+}
+
+// refuseStoppedBacklog follows the expiry of a request. It gives the waiting jobs back unless the log takes others.
+func (r *Relay) refuseStoppedBacklog() {
+	for j := r.backlog.findOldestWaiting(); j != nil && !r.IsBacklogMoving(r.now); j = r.backlog.findOldestWaiting() {
+		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the log takes no requests"))
 	}
 }

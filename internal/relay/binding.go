@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 const (
 	// minReplyTimeout covers a handshake, and a worker whose cores are busy.
 	minReplyTimeout = 20 * time.Millisecond
+	// maxReplyPeak bounds the doubling of the reply timeout. replyPeakMemory is the time constant with which it returns.
+	maxReplyPeak    = time.Second
+	replyPeakMemory = time.Second
 	// A job passes over an owner after maxFailuresPerOwner, so two can neither get it refused nor make it queue.
 	maxFailuresPerOwner = 2
 	// maxBindingAge is how long replicas stay bound for a job that no seat has. Their answers are then stale, so
@@ -31,15 +35,14 @@ type binding struct {
 	// busyWorkers have replied Busy, and failedWorkers with another refusal. silentWorkers have not replied in time, and may be asked again.
 	busyWorkers, failedWorkers, silentWorkers []record.WorkerID
 	silenceCount                              int
-	// silences holds the longest timeout that each owner has exceeded.
-	silences [record.OwnerCount]time.Duration
+	longestSilence                            time.Duration
 	// fullOwners have replied Full. hasFullLink is whether a worker has replied LinkFull.
 	fullOwners  [record.OwnerCount]bool
 	hasFullLink bool
 	// isDeferred is true while the job waits without replicas for its input, for that of an earlier job, or for an ack that it has had before.
 	isDeferred bool
-	// boundAt is when the job had its first three replicas, or 0.
-	boundAt time.Duration
+	// boundAt is when the job had its first three replicas, or 0. unbindAt is the time of its next reviewBinding.
+	boundAt, unbindAt time.Duration
 	// resumeAt is 0 unless the job waits for a better candidate, or has no run and waits for the links.
 	resumeAt time.Duration
 	// queuedAt is when the job entered the sendQueue, behind precedingBytes, or 0.
@@ -50,7 +53,11 @@ type binding struct {
 // binder is what a relay has learned from its own offers.
 type binder struct {
 	replyDelay delayEstimate
-	workers    [record.OwnerCount][]workerRecord
+	// replyPeaks holds each owner's longest recent reply time. A silence counts as twice its timeout.
+	replyPeaks [record.OwnerCount]time.Duration
+	// honestPeak is the third longest of replyPeaks, as of peaksAt.
+	honestPeak, peaksAt time.Duration
+	workers             [record.OwnerCount][]workerRecord
 	// waits holds the last reply of each owner.
 	waits [record.OwnerCount]ownerWait
 	// Until busyUntil, three owners were too lately busy to ask for free slots. Until fullUntil, they were too lately full to ask at all.
@@ -67,8 +74,27 @@ func (b *binder) getUsualWait(now time.Duration) time.Duration {
 			waits[owner] = last.wait
 		}
 	}
-	slices.Sort(waits[:])
-	return waits[record.OwnerCount-record.VoteQuorum]
+	return getThirdLongest(waits)
+}
+
+func getThirdLongest(durations [record.OwnerCount]time.Duration) time.Duration {
+	slices.Sort(durations[:])
+	return durations[record.OwnerCount-record.VoteQuorum]
+}
+
+// getReplyTimeout exceeds what three owners have lately needed. When cores are short, replies are late in bursts that the mean
+// does not show, and each timeout would cost further offers.
+func (r *Relay) getReplyTimeout() time.Duration {
+	return r.extendTimeout(max(r.binder.replyDelay.getTimeout(), r.binder.honestPeak))
+}
+
+func (b *binder) raiseReplyPeak(now time.Duration, owner record.Owner, delay time.Duration) {
+	factor := math.Exp(-float64(now-b.peaksAt) / float64(replyPeakMemory))
+	for index, peak := range b.replyPeaks {
+		b.replyPeaks[index] = time.Duration(factor * float64(peak))
+	}
+	b.replyPeaks[owner] = max(b.replyPeaks[owner], min(delay, maxReplyPeak))
+	b.honestPeak, b.peaksAt = getThirdLongest(b.replyPeaks), now
 }
 
 type workerRecord struct {
@@ -111,14 +137,15 @@ func (r *Relay) completeBinding(j *job) {
 	switch earlierCount := len(j.runs); {
 	case earlierCount >= record.VoteQuorum:
 		if r.selectReplicas(j) {
-			j.boundAt = r.now
+			j.boundAt, j.unbindAt = r.now, r.now+maxBindingAge
 			r.emit(TraceBinding{j.RequestDigest, record.VoteQuorum})
 			r.measureOwnSlots(j)
 		}
 	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
 	case len(j.runs) == 0 && r.postponeBinding(j):
-	case len(j.runs) == 0 && r.awaitsLog(j), r.awaitsProposal(j):
+	case len(j.runs) == 0 && r.awaitsWindow(j), r.awaitsProposal(j):
+	case !isStreamed(&j.Request) && j.inputAt == 0: // The input leaves with the offers.
 	case r.addFirstRuns(j):
 		r.addCandidates(j)
 		workers := j.listWorkers()
@@ -163,7 +190,7 @@ func (r *Relay) addFirstRuns(j *job) bool {
 	if r.addRuns(j, record.VoteQuorum-len(j.runs), 1) {
 		return true
 	}
-	if j.silenceCount < countOwners(j.silentWorkers)*maxTimeoutDoublings && j.getHonestSilence() < maxBindingAge {
+	if j.silenceCount < countOwners(j.silentWorkers)*maxTimeoutDoublings && j.longestSilence < maxReplyPeak/2 {
 		j.silentWorkers = nil
 	}
 	lastLeniency := maxLeniency
@@ -190,7 +217,7 @@ func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 }
 
 func (r *Relay) addRun(j *job, endpoint record.Endpoint, mayQueue bool) *run {
-	added := &run{Endpoint: endpoint, offeredAt: r.now, replyDueAt: r.now + r.binder.replyDelay.getTimeout(), mayQueue: mayQueue}
+	added := &run{Endpoint: endpoint, offeredAt: r.now, awaitsReply: true, mayQueue: mayQueue}
 	added.isDoubtful = !r.isOwn(added) && (r.delays.isDoubtful(endpoint.Worker.Owner) || r.Directory.isSuspect(endpoint.Worker.Owner))
 	j.runs = append(j.runs, added)
 	return added
@@ -200,14 +227,20 @@ func (r *Relay) sendOffer(j *job, offered *run, replicas []record.WorkerID) {
 	r.emit(SendToPeer{offered.Endpoint, relayprotocol.PeerMessage{
 		Kind: relayprotocol.PeerOffer, RequestDigest: j.RequestDigest, Request: &j.Request, Replicas: replicas, MayQueue: offered.mayQueue,
 	}})
+	// A small input shares the offer's write, and its run starts a round trip sooner.
+	if !isStreamed(&j.Request) && j.inputAt != 0 && !offered.hasInputWithOffer && !offered.isAccepted && !r.isOwn(offered) {
+		offered.hasInputWithOffer = true
+		r.emit(Feed{RequestDigest: j.RequestDigest, Replica: offered.Endpoint})
+	}
 }
 
 func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessage) {
-	if offered.isAccepted || offered.replyDueAt == 0 && !reply.Verdict.IsAcceptance() {
+	if offered.isAccepted || !offered.awaitsReply && !reply.Verdict.IsAcceptance() {
 		return
 	}
 	if offered.replyDelay = r.now - offered.offeredAt; !r.isOwn(offered) {
 		r.binder.replyDelay.addSample(offered.replyDelay)
+		r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, offered.replyDelay)
 	}
 	known := r.binder.findWorker(offered.Worker)
 	known.runCount, known.reportedAt, known.avoidedUntil = reply.RunCount, r.now, 0
@@ -265,26 +298,18 @@ func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage
 	}
 }
 
-// recordSilence doubles the timeout for all jobs once three owners have exceeded it, since a reply after the timeout gives no sample. Two liars
-// cannot lengthen it.
+// recordSilence stands in for the sample that a reply after the timeout does not give.
 func (r *Relay) recordSilence(j *job, offered *run) {
 	r.binder.findWorker(offered.Worker).avoidedUntil = r.now + avoidanceTimeout
 	j.silentWorkers, j.silenceCount = append(j.silentWorkers, offered.Worker), j.silenceCount+1
-	j.silences[offered.Worker.Owner] = max(j.silences[offered.Worker.Owner], offered.replyDueAt-offered.offeredAt)
-	r.binder.replyDelay.mean = max(r.binder.replyDelay.mean, min(j.getHonestSilence(), maxBindingAge))
-}
-
-// getHonestSilence returns the longest timeout that three owners have exceeded.
-func (b *binding) getHonestSilence() time.Duration {
-	silences := b.silences
-	slices.Sort(silences[:])
-	return silences[record.OwnerCount-record.VoteQuorum]
+	j.longestSilence = max(j.longestSilence, r.now-offered.offeredAt)
+	r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, 2*(r.now-offered.offeredAt))
 }
 
 // failOffer removes a run that was refused or got no reply, unless the log has named it.
 func (r *Relay) failOffer(j *job, offered *run) {
 	r.recordDelay(offered.Worker, 0, r.now-offered.offeredAt)
-	if offered.isLate, offered.replyDueAt = true, 0; offered.proof == nil {
+	if offered.isLate, offered.awaitsReply = true, false; offered.proof == nil {
 		j.runs = slices.DeleteFunc(j.runs, func(open *run) bool { return open == offered })
 	}
 }
@@ -294,12 +319,22 @@ func (j *job) getUnbindAt() time.Duration {
 	if j.boundAt == 0 || j.isSent {
 		return 0
 	}
-	return j.boundAt + maxBindingAge
+	return j.unbindAt
+}
+
+// reviewBinding keeps the replicas of a job that waits only for the binding of an earlier one, since new ones would wait as well.
+func (r *Relay) reviewBinding(j *job) {
+	device := j.getDevice()
+	blocking := r.unsent[device][:r.countUnsentBefore(device, j.Request.JobID.Sequence+1)]
+	if j.unbindAt += maxBindingAge; slices.ContainsFunc(blocking, func(next *job) bool { return next.inputAt == 0 || next.isWaiting }) {
+		r.deferBinding(j)
+	}
 }
 
 // deferBinding releases the replicas of a job that cannot be sent yet.
 func (r *Relay) deferBinding(j *job) {
 	r.releaseRuns(j, func(*run) bool { return true })
 	r.emit(TraceBinding{j.RequestDigest, 0})
+	r.leaveBacklog(j)
 	j.binding, j.voting, j.carriage = binding{isDeferred: true}, voting{}, carriage{}
 }

@@ -24,8 +24,7 @@ const (
 
 // carriage is a job's exchange with the seats.
 type carriage struct {
-	isSent      bool
-	firstSentAt time.Duration
+	isSent bool
 	// submission is nil if the job had its ack before it came here.
 	submission *payload.Submission
 	expiryMs   uint64
@@ -79,8 +78,7 @@ func (r *Relay) startCarriage(j *job) {
 		}
 	}
 	j.isSent, j.expiryMs, j.expiresAt = true, logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime
-	r.backlog.findOldestUnacked() // It trims the list.
-	j.firstSentAt, r.backlog.unacked = r.now, append(r.backlog.unacked, j)
+	r.carriers.unacked = append(r.carriers.unacked, j)
 	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
 	r.reviewCarriers()
 	r.awaitProof(j)
@@ -141,6 +139,7 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 
 func (r *Relay) closeCarriage(j *job) {
 	r.finishProbe(j)
+	r.carriers.findOldestUnacked() // It trims the queue.
 	for seat := range record.Owner(record.OwnerCount) {
 		if j.seats[seat].sentAt != 0 {
 			r.emit(SendToSeat{Seat: seat, Tag: j.getTag(), IsCanceled: true})
@@ -231,9 +230,8 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)
 	}
-	if r.reviewJob(j); answer.Kind != deviceprotocol.AnswerOutcome {
-		r.advanceBacklog()
-	}
+	r.reviewJob(j)
+	r.advanceBacklog()
 }
 
 // handleAck makes the job's runs those of the log, which may have repaired them or taken those of another relay.
@@ -242,6 +240,7 @@ func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
 	for seat := range j.seats {
 		j.seats[seat].hasDenied = false // That concerned the request, and the seat may still be needed for the votes.
 	}
+	r.recordAck(j)
 	r.answerDevice(j, *answer)
 	if j.IsAcked {
 		j.boundAt = r.now

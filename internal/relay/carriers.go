@@ -30,8 +30,11 @@ const (
 type carriers struct {
 	own   record.Owner
 	seats [record.OwnerCount]carrier
-	// proofDelay is the time from a request to its ack.
+	// unacked holds the jobs that have gone to a seat.
+	unacked jobQueue
+	// proofDelay is the time from a request to its ack. sampledAt is the time of its last sample.
 	proofDelay delayEstimate
+	sampledAt  time.Duration
 	// provenAt is when a seat last delivered the proof of what it had proposed.
 	provenAt, replacedAt time.Duration
 	// racedAt is when the last race began.
@@ -76,6 +79,10 @@ func (c *carriers) iterateActive(yield func(record.Owner) bool) {
 	}
 }
 
+func (c *carriers) findOldestUnacked() *job {
+	return c.unacked.findOldest(func(j *job) bool { return j.ack == nil && !j.hasEnded })
+}
+
 func (c *carriers) repayCopies(now time.Duration, jobCount int) {
 	count := copiesPerJob*float64(jobCount) + copiesPerSecond*(now-c.repaidAt).Seconds()
 	c.copyDebt, c.earlierCopyDebt, c.repaidAt = max(c.copyDebt-count, 0), max(c.earlierCopyDebt-count, 0), now
@@ -106,7 +113,11 @@ func (c *carriers) estimateLogTimeMs(now time.Duration) (timeMs uint64, isKnown 
 // recordDelivery takes the ack of a request that seat has proposed. That seat wins any race that it is in, but a rival not
 // with a request from before the race.
 func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) {
-	c.proofDelay.addSample(now - sentAt)
+	// A commit brings many acks with almost the same delay, which would hide the deviation between commits.
+	if now > c.sampledAt {
+		c.sampledAt = now
+		c.proofDelay.addSample(now - sentAt)
+	}
 	if c.provenAt = now; c.seats[seat].isActive && (seat == c.own || sentAt >= c.racedAt) {
 		c.activateOnly(seat)
 	}
@@ -179,7 +190,7 @@ func (r *Relay) replaceLateCarriers() {
 // testCarriers follows a timeout. A race copies all waiting jobs, so it has a budget, which a carrier could wait out. A copy
 // of only the oldest request needs none. If another seat has that logged first, the carriers are the cause and not the log.
 func (r *Relay) testCarriers() {
-	c, j := &r.carriers, r.backlog.findOldestUnacked()
+	c, j := &r.carriers, r.carriers.findOldestUnacked()
 	if j == nil || j.submission == nil || j.timeoutCount == 0 || r.now-max(c.testedAt, c.racedAt) < c.proofDelay.getTimeout() {
 		return
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
@@ -10,6 +11,17 @@ import (
 
 // maxDeliveryOutputBytes leaves room in a frame for the largest outputs of one more job.
 const maxDeliveryOutputBytes = 256 << 10
+
+// A delivery costs a signature, its checks at three seats, and a write, so deliveries are one part in deliveriesPerAckDelay of the time to an ack apart.
+const (
+	deliveriesPerAckDelay = 16
+	maxDeliveryInterval   = 20 * time.Millisecond
+)
+
+// GetDeliveryInterval returns how long the caller collects messages for a seat after each delivery. So a job costs less as the log slows down.
+func (r *Relay) GetDeliveryInterval() time.Duration {
+	return min(r.carriers.proofDelay.mean/deliveriesPerAckDelay, maxDeliveryInterval)
+}
 
 // BuildDeliveries merges the messages for one seat, of the relay with key. The caller signs each batch.
 func BuildDeliveries(key record.PublicKey, messages []SendToSeat) (deliveries []*relayprotocol.Delivery) {

@@ -3,7 +3,6 @@ package relay
 import (
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -47,9 +46,11 @@ func (r *Relay) feedRuns(j *job) {
 			if j.inputAt != 0 {
 				open.inputAt = r.now
 			}
-		case j.Request.InputBytes <= upload.MaxInlineBytes:
+		case !isStreamed(&j.Request):
 			if j.inputAt != 0 { // Such an input gets no confirmation.
-				r.emit(Feed{RequestDigest: j.RequestDigest, Replica: open.Endpoint})
+				if !open.hasInputWithOffer {
+					r.emit(Feed{RequestDigest: j.RequestDigest, Replica: open.Endpoint})
+				}
 				r.startTransfer(j, open)
 				r.confirmInput(j, open)
 			}
@@ -142,7 +143,7 @@ func (r *Relay) confirmInput(j *job, receiver *run) {
 	}
 	lag, usualLag := r.getLag(j, receiver, receiver.fedAt), r.hedger.inputLag.mean
 	// A late transfer raises the timeout only if no other was faster, or two liars could raise it without bound.
-	if j.Request.InputBytes > upload.MaxInlineBytes && (!receiver.isLate || !j.hasFirstTransfer) {
+	if isStreamed(&j.Request) && (!receiver.isLate || !j.hasFirstTransfer) {
 		r.hedger.inputLag.addSample(r.getLag(j, receiver, receiver.routedAt))
 	}
 	if forwarder := receiver.forwarder; forwarder != nil {

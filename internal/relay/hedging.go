@@ -47,7 +47,7 @@ func (r *Relay) getVoteDueAt(j *job, open *run) time.Duration {
 	if j.firstVoteAt == 0 || open.isHeld && open.proof == nil {
 		return 0
 	}
-	return j.getStartAt(open) + 2*open.wait + j.runDuration + j.runDuration/runTimeoutDivisor + r.hedger.voteLag.getTimeout()
+	return j.getStartAt(open) + 2*open.wait + j.runDuration + j.runDuration/runTimeoutDivisor + r.extendTimeout(r.hedger.voteLag.getTimeout())
 }
 
 // getStartAt returns when open could take a slot.
@@ -136,7 +136,7 @@ func (r *Relay) startHedges(j *job) {
 	earlierCount := len(j.runs)
 	// A hedge that must queue for longer than it runs is unlikely to finish first.
 	isPromising := r.binder.getUsualWait(r.now) <= getCost(&j.Request)+minVoteTimeout || j.hasLostRun()
-	if isPromising && r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag))) && r.addRuns(j, count, 1) {
+	if isPromising && r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag)-r.backlog.waitingCount)) && r.addRuns(j, count, 1) {
 		j.hedgeRetryAt = 0
 	} else {
 		j.hedgeRetryAt = r.now + hedgeRetryInterval

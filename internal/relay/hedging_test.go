@@ -219,7 +219,7 @@ func TestOneForgedVoteHedgesTheOwnersOpenRuns(t *testing.T) {
 func TestHeldRunGetsNoInputIfTheLogRefusesTheJob(t *testing.T) {
 	p := newPort(t, 1)
 	p.getVerdict = func(record.WorkerID, *relayprotocol.PeerMessage) relayprotocol.Verdict { return relayprotocol.Held }
-	p.seats[0].denies = true
+	p.seats[0].denies, p.inputBytes = true, largeInputBytes
 	j := p.submit("a", 0)
 	p.runUntilIdle()
 	require.Equal(t, []any{refusedOnly, 0}, []any{j.answers, p.sentInputCount})

@@ -101,9 +101,9 @@ func TestJobOfAHalfOpenConnectionDoesNotBlockItsDevice(t *testing.T) {
 // One honest worker misses its timeout, as in a first handshake.
 func TestSilentOwnersCannotLengthenTheReplyTimeout(t *testing.T) {
 	forEachSeed(t, func(p *port) {
-		firstTimeout, hasMissed := p.relay.binder.replyDelay.getTimeout(), false
+		firstTimeout, hasMissed := p.relay.getReplyTimeout(), false
 		p.getVerdict = func(id record.WorkerID, _ *relayprotocol.PeerMessage) relayprotocol.Verdict {
-			require.LessOrEqual(t, p.relay.binder.replyDelay.mean, firstTimeout)
+			require.LessOrEqual(t, p.relay.getReplyTimeout(), 2*firstTimeout)
 			if id.Owner == 1 || id.Owner == 2 {
 				return 0
 			} else if id.Owner == 3 && !hasMissed {

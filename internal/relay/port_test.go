@@ -82,7 +82,7 @@ type port struct {
 	inputBytes uint32
 	// getLinkDelay, if not nil, queues a transfer on the relay's link.
 	getLinkDelay func() time.Duration
-	// replyDelay is that of other owners.
+	// replyDelay is that of the replies and votes of other owners.
 	replyDelay time.Duration
 	isAcked    bool
 	// sentInputCount counts the relay's own transfers.
@@ -98,6 +98,9 @@ type port struct {
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
+	// Unless messageCost is 0, each message of the relay takes that long on one processor, after busyUntil.
+	messageCost, busyUntil time.Duration
+	messageCount           int
 	// exposedCount counts the inputs that a liar had to forward to an honest worker.
 	exposedCount int
 }
@@ -168,7 +171,7 @@ func (p *port) submitSteadily(count int) {
 func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 	for {
 		for effect := p.relay.TakeEffect(); effect != nil; effect = p.relay.TakeEffect() {
-			p.performEffect(effect)
+			p.queueEffect(effect)
 		}
 		deadline := p.relay.GetNextDeadline()
 		if len(p.events) > 0 && (deadline == 0 || p.events[0].at < deadline) {
@@ -183,7 +186,7 @@ func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 		}
 	}
 	r := p.relay
-	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent)+len(r.refusals)+len(r.backlog.unacked)+len(r.backlog.waiting), "the relay keeps state of ended jobs")
+	require.Zero(p.t, len(r.byDigest)+len(r.byTag)+len(r.bySubscriber)+len(r.unsent)+len(r.refusals)+len(r.carriers.unacked)+len(r.backlog.waiting)+len(r.backlog.window)+r.backlog.waitingCount+r.backlog.windowCount, "the relay keeps state of ended jobs")
 	for _, workers := range r.binder.workers {
 		require.False(p.t, slices.ContainsFunc(workers, func(known workerRecord) bool { return known.bytesInFlight != 0 }), "bytes stay in flight")
 	}
@@ -194,6 +197,18 @@ func (p *port) runUntilIdle() (addedLatencies []time.Duration) {
 	}
 	slices.Sort(addedLatencies)
 	return addedLatencies
+}
+
+func (p *port) queueEffect(effect Effect) {
+	if p.messageCost == 0 {
+		p.performEffect(effect)
+		return
+	}
+	switch effect.(type) {
+	case SendToPeer, SendToSeat:
+		p.busyUntil, p.messageCount = max(p.busyUntil, p.now)+p.messageCost, p.messageCount+1
+	}
+	p.schedule(max(p.busyUntil-p.now, 0), func() { p.performEffect(effect) })
 }
 
 func (p *port) performEffect(effect Effect) {
@@ -302,7 +317,7 @@ func (p *port) startRun(j *modelJob, id record.WorkerID) {
 	if p.getWorkerModel(id).forges {
 		vote.Output = []byte("forged")
 	}
-	p.schedule(runDuration+p.getHopDelay(), func() {
+	p.schedule(runDuration+p.getHopDelay()+time.Duration(min(id.Owner, 1))*p.replyDelay, func() {
 		if j.acceptedBy[id] && !p.getWorkerModel(id).withholdsVotes {
 			p.relay.HandlePeerMessage(p.now, vote.Key, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerVote, RequestDigest: j.RequestDigest, Vote: vote})
 		}

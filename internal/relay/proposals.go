@@ -40,7 +40,7 @@ func (r *Relay) SetPlacement(settings *relayprotocol.PlacementSettings) {
 
 // getProposalTimeout allows for the call that is in progress at the seat, the job's own, and the way there and back.
 func (r *Relay) getProposalTimeout() time.Duration {
-	return 2*r.proposer.timeBudget + r.binder.replyDelay.getTimeout()
+	return 2*r.proposer.timeBudget + r.getReplyTimeout()
 }
 
 // awaitsProposal asks for the proposal of j if that is due, and reports whether the binding must wait for it.

@@ -96,9 +96,7 @@ type job struct {
 	hasEnded bool
 	// expiresAt ends the job, in whatever state.
 	expiresAt time.Duration
-	// backlogDueAt is 0 unless the job waits for the log to catch up, which it does once.
-	backlogDueAt   time.Duration
-	hasLeftBacklog bool
+	admission
 	binding
 	voting
 	carriage
@@ -157,6 +155,7 @@ func (r *Relay) listJobs(matches func(*job) bool) []*job {
 func (r *Relay) HandleInput(now time.Duration, requestDigest record.Digest) {
 	if j := r.findOpenJob(requestDigest); j != nil && j.inputAt == 0 {
 		r.now, j.inputAt = now, now
+		r.enterWindow(j)
 		r.reviewJob(j)
 	}
 }
@@ -217,10 +216,11 @@ func (r *Relay) endJob(j *job) {
 		r.releaseRuns(j, func(open *run) bool { return open.proof == nil })
 	}
 	r.emit(EndTask{j.RequestDigest, j.isSent})
-	r.closeCarriage(j)
+	r.leaveBacklog(j)
 	delete(r.byTag, j.getTag())
 	delete(r.bySubscriber, j.Subscriber)
 	j.hasEnded, j.expiresAt, j.votes, j.boundAt = true, r.now+endedJobRetention, nil, 0
+	r.closeCarriage(j)
 	r.updateTimer(j)
 }
 

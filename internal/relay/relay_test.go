@@ -109,6 +109,7 @@ func TestDeviceGetsItsJobsBackIfTheLogTakesNone(t *testing.T) {
 		for index := range p.seats {
 			p.seats[index].isSilent, p.seats[index].denies = model.isSilent, model.denies
 		}
+		p.inputBytes = largeInputBytes
 		first, second := p.submit("a", time.Millisecond), p.submit("a", time.Hour)
 		require.Empty(t, p.runUntilIdle())
 		require.Equal(t, refusedOnly, first.answers)
@@ -158,6 +159,7 @@ func TestJobThatNoWorkerAcceptsReachesNoSeat(t *testing.T) {
 
 func TestSlowUploadHoldsNoReplicaAndKeepsTheOrder(t *testing.T) {
 	p := newPort(t, 1)
+	p.inputBytes = largeInputBytes
 	slow, next, other := p.submit("a", time.Minute), p.submit("a", 0), p.submit("b", 0)
 	p.schedule(2*maxBindingAge, func() { require.Zero(t, len(slow.acceptedBy)+len(next.acceptedBy)) })
 	require.Len(t, p.runUntilIdle(), 3)
@@ -168,6 +170,7 @@ func TestSlowUploadHoldsNoReplicaAndKeepsTheOrder(t *testing.T) {
 
 func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
 	p := newPort(t, 1)
+	p.inputBytes = largeInputBytes
 	sent := p.submit("a", 0)
 	p.relay.HandleInput(p.now, sent.RequestDigest)
 	p.link++
@@ -346,6 +349,7 @@ func TestRequestsBehindARefusedOneAreRefusedWithoutOffers(t *testing.T) {
 func TestDisconnectedDeviceResumesOrPassesOverItsJobs(t *testing.T) {
 	for _, isResumed := range []bool{true, false} {
 		p := newPort(t, 1)
+		p.inputBytes = largeInputBytes
 		slow, next := p.submit("a", 20*time.Second), p.submit("a", 0)
 		p.schedule(time.Second, func() { p.relay.Disconnect(p.now, p.link) })
 		p.schedule(5*time.Second, func() {
@@ -423,7 +427,7 @@ func TestRelayWithoutItsSeatsSumsMovesNoDevice(t *testing.T) {
 func TestNewJobsWaitWhileTheLogIsBehind(t *testing.T) {
 	forEachSeed(t, func(p *port) {
 		p.stalledUntil = p.now + batchLifetime - 100*time.Millisecond
-		p.schedule(maxLogDelay+100*time.Millisecond, func() {
+		p.schedule(targetAckDelay+100*time.Millisecond, func() {
 			offerCount := p.offerCount
 			p.schedule(time.Second, func() { require.Equal(t, offerCount, p.offerCount) })
 		})

@@ -302,13 +302,13 @@ func (p *Replica) HandleTick(now time.Duration) {
 		switch {
 		case known.listedAt != 0:
 			// A seat that lags sees the job's end as late as it saw its start.
-			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+getCost(known.request))+voteFallbackDelay {
+			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+getCost(known.request))+p.relay.extendLogTimeout(voteFallbackDelay) {
 				known.votedAt = 0
 				p.emit(ReportVote{known.requestDigest})
 			}
 		case now >= known.expiresAt:
 			p.HandleRelease(now, known.relay.TLSKey, known.requestDigest)
-		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= seatLagTimeout:
+		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= p.relay.extendLogTimeout(seatLagTimeout):
 			known.hasAskedForProof, known.awaitsProof = true, true
 			p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: known.requestDigest}})
 		}

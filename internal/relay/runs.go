@@ -14,10 +14,12 @@ import (
 // run is a job on one worker. It is offered, accepted, fed, confirmed and voted on, and each step has a timeout.
 type run struct {
 	record.Endpoint
-	offeredAt, replyDueAt time.Duration
-	isAccepted            bool
+	offeredAt               time.Duration
+	awaitsReply, isAccepted bool
 	// hasStaleList is whether the replicas have changed while the reply was pending. A second offer could get a second verdict.
 	hasStaleList bool
+	// hasInputWithOffer is whether an inline input has followed the offer.
+	hasInputWithOffer bool
 	// mayQueue is that of the offer. isHeld and the times are those of the reply.
 	mayQueue, isHeld                   bool
 	replyDelay, reportedWait, linkWait time.Duration
@@ -71,7 +73,7 @@ func (r *Relay) getDueAt(j *job, open *run) time.Duration {
 	case open.isLate || open.hasVoted:
 		return 0
 	case !open.isAccepted:
-		return open.replyDueAt
+		return open.offeredAt + r.getReplyTimeout()
 	case open.inputAt == 0:
 		return r.getInputDueAt(j, open)
 	}

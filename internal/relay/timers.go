@@ -7,6 +7,9 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 )
 
+// maxLogTimeout is below endedJobRetention, so that a relay still has the proof that a replica asks for.
+const maxLogTimeout = 1500 * time.Millisecond
+
 // jobHeap holds all jobs, by wakeAt.
 type jobHeap []*job
 
@@ -36,7 +39,7 @@ func (r *Relay) updateTimer(j *job) {
 		return
 	}
 	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		j.wakeAt = getEarliest(j.expiresAt, j.backlogDueAt, j.getUnbindAt(), j.proposal.dueAt, j.resumeAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
+		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.proposal.dueAt, j.resumeAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
 		for _, open := range j.runs {
 			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
 		}
@@ -73,10 +76,11 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 			r.removeJob(j)
 		case isDue(j.expiresAt) && j.isSent && !r.carriers.isConnected():
 			r.denyJob(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}) // The device may still reach the seats.
-		case isDue(j.expiresAt), isDue(j.backlogDueAt):
+		case isDue(j.expiresAt):
 			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))
+			r.refuseStoppedBacklog()
 		case isDue(j.getUnbindAt()):
-			r.deferBinding(j)
+			r.reviewBinding(j)
 		case isDue(j.flushAt):
 			r.flushEntries(j)
 		case isDue(j.proofDueAt):
@@ -95,10 +99,19 @@ func (j *job) describeTimeout() string {
 		return "no seat has sent the outcome"
 	case j.isSent:
 		return "no seat has logged the request"
-	case j.backlogDueAt != 0:
-		return "the log is behind"
 	}
 	return "the input has not arrived"
+}
+
+// extendTimeout raises the timeout of a worker's step to half of the usual time to an ack. That time shows a shortage of cores, in which
+// all steps are late now and then, and to repeat them would make it worse. No worker can raise it.
+func (r *Relay) extendTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, r.carriers.proofDelay.mean/2)
+}
+
+// extendLogTimeout is extendTimeout for a step that passes through the log.
+func (r *Relay) extendLogTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, min(2*r.carriers.proofDelay.getTimeout(), maxLogTimeout))
 }
 
 // delayEstimate derives a timeout from the mean and the mean deviation of a delay, as TCP does (RFC 6298).

@@ -63,6 +63,8 @@ type Notice struct {
 	// Epoch is the newest one that the relay knows.
 	Epoch uint32
 	Tag   uint32
+	// IsBacklogMoving belongs to NoticePong. It says that requests wait for their turn while others get their acks.
+	IsBacklogMoving bool
 	// Siblings are workers of the relay's owner that are up, and include the relay if it is.
 	Siblings RelayList
 }
@@ -74,6 +76,8 @@ func (n *Notice) Code(c *codec.Codec) {
 	switch n.Kind {
 	case NoticeGreeting:
 		n.Siblings.Code(c)
+	case NoticePong:
+		c.Bool(&n.IsBacklogMoving)
 	case NoticeUnavailable:
 		c.Uint32(&n.Tag)
 	}

@@ -25,7 +25,7 @@ const (
 	maxSilenceTimeout = 8 * time.Second
 
 	// A relay has stalled on a job if it answers a ping that left stallTimeout after the job's proof was due. Behind a slow log,
-	// an honest relay refuses a job within 5 s. Answers keep their order, so a slow downlink does not look like a stall.
+	// an honest relay refuses a job within 5 s, or reports its backlog. Answers keep their order, so a slow downlink does not look like a stall.
 	stallTimeout = 6 * time.Second
 	// So has a relay that makes no progress at all for one of these, whatever else it sends. The first is below half of a job's deadline.
 	ackedProgressTimeout   = 10 * time.Second
@@ -36,6 +36,8 @@ const (
 type liveness struct {
 	// progressAt is when the relay last confirmed input or proved something.
 	heardAt, progressAt time.Duration
+	// backloggedAt is the time of the last HandleBacklog.
+	backloggedAt time.Duration
 	// pingedAt is the time of the dial or ping that has no answer yet, and answeredPingAt that of the one before.
 	pingedAt, answeredPingAt time.Duration
 	// awaitedSince is when the link began to wait for any sign of the relay, and suspectedAt when that wait timed out.
@@ -79,7 +81,7 @@ func (j *Job) getStallTime() time.Duration {
 	case j.isAcked:
 		return j.dueAt + stallTimeout
 	case j.deliveredAt != 0 && j == j.device.unacked[0]:
-		return max(j.deliveredAt, j.device.advancedAt) + stallTimeout
+		return max(j.deliveredAt, j.device.advancedAt, j.link.backloggedAt) + stallTimeout
 	}
 	return 0
 }
@@ -146,6 +148,9 @@ func (l *Link) hasPartialUpload() bool {
 func (s *Sender) HandleHeard(now time.Duration, l *Link) {
 	l.heardAt, l.awaitedSince, l.suspectedAt, l.testCount, l.isRetested = now, 0, 0, 0, false
 }
+
+// HandleBacklog reports the relay's word that requests wait for their turn. That is no stall, and to leave would only lose the turn.
+func (s *Sender) HandleBacklog(now time.Duration, l *Link) { l.backloggedAt = now }
 
 // GetRoundTrip returns the estimate of the time in which a relay answers.
 func (s *Sender) GetRoundTrip(now time.Duration) time.Duration { return s.roundTrip.get(now) }

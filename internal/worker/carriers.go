@@ -133,13 +133,16 @@ func (w *worker) sendDeliveries(conn *transport.Conn, seat record.Owner, wake <-
 		case <-wake:
 		}
 		w.mutex.Lock()
-		queue := w.carriers[seat].queue
+		queue, interval := w.carriers[seat].queue, w.relay.GetDeliveryInterval()
 		w.carriers[seat].queue = nil
 		w.mutex.Unlock()
 		for _, delivery := range relay.BuildDeliveries(w.publicKey, queue) {
 			if relayprotocol.SendDelivery(conn, w.signDelivery(seat, delivery)) != nil {
 				_ = conn.Close()
 			}
+		}
+		if len(queue) > 0 {
+			time.Sleep(interval)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	defer w.mutex.Unlock()
 	switch {
 	case message.Kind == relayprotocol.DevicePing:
-		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong})
+		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(w.getRelayTime())})
 	case message.Kind == relayprotocol.DeviceCancel:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
 	case w.relay.Directory.GetSelf() == nil || isAuthorized && (w.draining || w.isCutOffLocked()) && !w.relay.HasJob(submission.RequestDigest):

@@ -37,6 +37,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
+	"github.com/kaldmark-port/tallyport/internal/worker/rawsocket"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -52,7 +53,7 @@ type Options struct {
 	Runner kernel.Runner
 	// SelfTest defaults to kernel.RunSelfTest, once for each process.
 	SelfTest func() error
-	// Network defaults to transport.TCP.
+	// Network defaults to GetDefaultNetwork.
 	Network transport.Network
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
@@ -71,7 +72,7 @@ type Options struct {
 }
 
 // GetDefaultNetwork returns the default of Options.Network.
-func GetDefaultNetwork() transport.Network { return transport.TCP{} }
+func GetDefaultNetwork() transport.Network { return rawsocket.Network{} }
 
 // Sender is what a worker sends to other workers. Its methods are those of upload.Node, and must not block.
 type Sender interface {

@@ -216,7 +216,9 @@ func (c *client) sendInput(j *job, link *sender.Link, tag uint32) {
 func (c *client) handleNotice(link *sender.Link, notice *relayprotocol.Notice) {
 	if notice.Kind != relayprotocol.NoticeUnavailable {
 		c.sender.SetRelays(notice.Siblings)
-		c.sender.HandlePong(c.getUptime(), link)
+		if c.sender.HandlePong(c.getUptime(), link); notice.IsBacklogMoving {
+			c.sender.HandleBacklog(c.getUptime(), link)
+		}
 	} else if relayed := link.FindJob(notice.Tag); relayed != nil {
 		c.sender.HandleUnavailable(c.getUptime(), relayed)
 	}

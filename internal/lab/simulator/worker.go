@@ -215,7 +215,7 @@ func (w *worker) handleDeviceMessage(from *channel, message *relayprotocol.Devic
 	submission := relay.Submission{SignedRequest: message.Request, Subscriber: subscriber, IsAcked: message.Kind == relayprotocol.DeviceResubmit}
 	switch submission.DeviceKey = w.relay.Directory.FindDeviceKey(message.Request.Request.JobID.Device); {
 	case message.Kind == relayprotocol.DevicePing:
-		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticePong})
+		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(now)})
 	case message.Kind == relayprotocol.DeviceCancel:
 		delete(from.digests, message.Tag)
 		w.relay.Cancel(now, subscriber)

@@ -4,9 +4,8 @@
 // then polls for a while. Sockets are non-blocking and do not need it. Skipping it halves a worker's
 // context switches; see journal/worker-wake-ups.md.
 //
-// Seats use it. For workers it is off by default, because that thread also preempts goroutines: while it
-// sleeps, a kernel that computes on the last free processor delays network I/O by up to 250 ms. Turn it
-// on, through worker.Options.Network, if the Runner waits for an accelerator or a timer instead of computing.
+// That thread also preempts goroutines: while it sleeps, a kernel that computes on the last free processor
+// delays network I/O by up to 250 ms. So a worker needs a processor beyond its slots (worker.AddNetworkThread).
 package rawsocket
 
 import (
