@@ -29,8 +29,8 @@ type relayState struct {
 	sender.Device
 	// submittedCount is how many of the unacked jobs the Sender has.
 	submittedCount int
-	// authorizedLink is the last link on which the relay has taken a request of the device.
-	authorizedLink *sender.Link
+	// authorizedLinks are the last links on which relays have taken a request of the device, newest first.
+	authorizedLinks [sender.MaxDeviceLinks]*sender.Link
 	// stored is the first relay of the directory's file, or zero.
 	stored record.Endpoint
 }
@@ -122,6 +122,8 @@ func (p *relayPool) performEffects() {
 			getRelayLink(effect.Link).queueMessage(relayMessage{kind: relayprotocol.DevicePing})
 		case sender.Cancel:
 			getRelayLink(effect.Link).queueMessage(relayMessage{kind: relayprotocol.DeviceCancel, tag: effect.Tag})
+		case sender.Proceed:
+			getRelayLink(effect.Link).queueMessage(relayMessage{kind: relayprotocol.DeviceProceed, tag: effect.Tag})
 		case sender.SendRequest:
 			if h := findHandle(effect.Job); h != nil {
 				h.sendToRelay(effect)
@@ -204,8 +206,8 @@ func (p *relayPool) discoverRelays() {
 func (h *Handle) sendToRelay(effect sender.SendRequest) {
 	d := h.device
 	h.recordStep(jobtrace.RequestSent)
-	message := relayMessage{kind: relayprotocol.DeviceResubmit, tag: effect.Tag, device: d, subject: subject{h.request, h.digest}}
-	if message.needsAuthorization = d.relay.authorizedLink != effect.Link; !effect.IsAcked {
+	message := relayMessage{kind: relayprotocol.DeviceResubmit, tag: effect.Tag, device: d, subject: subject{h.request, h.digest}, isAhead: effect.IsAhead}
+	if message.needsAuthorization = !slices.Contains(d.relay.authorizedLinks[:], effect.Link); !effect.IsAcked {
 		message.kind = relayprotocol.DeviceSubmit
 		d.shard.stats.Submissions++
 	}
@@ -236,8 +238,9 @@ func (h *Handle) escalateToSeats() {
 // recordRelayProgress takes the bytes that the job's relay has confirmed on link.
 func (h *Handle) recordRelayProgress(link *sender.Link, confirmedBytes int) {
 	d := h.device
-	if d.relay.authorizedLink != link {
-		d.relay.authorizedLink = link
+	if links := d.relay.authorizedLinks[:]; !slices.Contains(links, link) {
+		copy(links[1:], links)
+		links[0] = link
 		d.storeRelays(link.Relay)
 	}
 	if d.getRelayPool().HandleProgress(d.shard.getSenderTime(), h.relayed, confirmedBytes) && len(h.input) > sender.MaxInlineBytes {

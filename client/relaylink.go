@@ -37,7 +37,7 @@ type relayMessage struct {
 	tag    uint32
 	device *Device
 	subject
-	needsAuthorization bool
+	needsAuthorization, isAhead bool
 }
 
 func getRelayLink(link *sender.Link) *relayLink { return link.Value.(*relayLink) }
@@ -64,7 +64,9 @@ func (l *relayLink) startWriting() {
 
 func (l *relayLink) queueMessage(message relayMessage) {
 	l.queueWrite(func(channel *upload.DeviceChannel) {
-		channel.CancelInput(message.tag)
+		if message.kind == relayprotocol.DeviceCancel {
+			channel.CancelInput(message.tag)
+		}
 		channel.AddMessage(l.encodeMessage(&message))
 	})
 }
@@ -83,7 +85,7 @@ func (l *relayLink) takeArrival() bool {
 }
 
 func (l *relayLink) encodeMessage(queued *relayMessage) []byte {
-	message, id := relayprotocol.DeviceMessage{Kind: queued.kind, Tag: queued.tag}, l.pool.shard.client.manifest.ID()
+	message, id := relayprotocol.DeviceMessage{Kind: queued.kind, Tag: queued.tag, IsAhead: queued.isAhead}, l.pool.shard.client.manifest.ID()
 	if d := queued.device; d != nil {
 		signature := id.Sign(d.identity.Key, &record.Submission{RequestDigest: queued.digest, EntrySeat: d.id.Owner})
 		if message.Request = (record.SignedRequest{Request: *queued.request, Signature: signature}); queued.needsAuthorization {

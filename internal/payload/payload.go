@@ -17,7 +17,7 @@ import (
 )
 
 // version is the first byte of a payload.
-const version = 5
+const version = 6
 
 // Limits on the entries of one payload.
 const (
@@ -57,6 +57,8 @@ type Submission struct {
 	// HeadStartMs is 0 unless the device uploads before its ack. Then it is how long the entry seat's
 	// recent requests took to their commit.
 	HeadStartMs uint16
+	// IsAhead, which only a RelayBatch encodes, is whether another relay may still be sending an earlier request of the device.
+	IsAhead bool
 }
 
 // Code lists the fields.

@@ -53,7 +53,10 @@ func (b *RelayBatch) codeSignedFields(c *codec.Codec) {
 	b.Relay.Code(c)
 	b.Key.Code(c)
 	c.Uint64(&b.ExpiryMs)
-	codec.List(c, "submissions", &b.Submissions, MaxBatchSubmissions, (*Submission).Code)
+	codec.List(c, "submissions", &b.Submissions, MaxBatchSubmissions, func(submission *Submission, c *codec.Codec) {
+		submission.Code(c)
+		c.Bool(&submission.IsAhead)
+	})
 	if codec.List(c, "hedges", &b.Hedges, MaxBatchHedges, (*Hedge).Code); len(b.Submissions)+len(b.Hedges) == 0 {
 		c.Failf("a relay batch has neither a submission nor a hedge")
 	}

@@ -73,7 +73,7 @@ func (r *Relay) startCarriage(j *job) {
 	}
 	if !j.IsAcked {
 		j.submission = &payload.Submission{
-			SignedRequest: j.SignedRequest, DeviceKey: j.DeviceKey, Proposal: placement.Proposal{RelayIndex: self.Worker.Index, Replicas: j.listWorkers()},
+			SignedRequest: j.SignedRequest, DeviceKey: j.DeviceKey, IsAhead: j.IsAhead, Proposal: placement.Proposal{RelayIndex: self.Worker.Index, Replicas: j.listWorkers()},
 			HeadStartMs: uint16(min(r.carriers.proofDelay.mean, batchLifetime).Milliseconds()),
 		}
 	}
@@ -113,6 +113,9 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 		Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
 		Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
 	}
+	if j.IsAhead && j.ack == nil { // The log would drop these while the request waits for its predecessor.
+		message.Hedges, message.Votes = nil, nil
+	}
 	switch {
 	case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
 		return false
@@ -126,7 +129,7 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 		logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
 		message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
 	}
-	if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
+	if sent.hedgeCount, sent.voteCount = sent.hedgeCount+len(message.Hedges), sent.voteCount+len(message.Votes); sent.sentAt == 0 {
 		sent.sentAt, isNew = r.now, true
 		if j.sentCount++; j.sentCount > 1 {
 			r.carriers.copyDebt++
@@ -249,6 +252,9 @@ func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
 	r.releaseUnloggedRuns(j)
 	if len(answer.Ack.Record.Replicas) == 0 {
 		j.isDeferred = true // The log has ended the job at once.
+	}
+	if j.IsAhead {
+		r.sendToCarriers(j)
 	}
 	r.awaitOutcome(j)
 }

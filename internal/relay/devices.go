@@ -42,7 +42,7 @@ func (r *Relay) Submit(now time.Duration, submission Submission) bool {
 	case r.bySubscriber[submission.Subscriber] != nil:
 		r.Refuse(submission.Subscriber, "the tag is in use")
 	case known != nil:
-		r.replaceSubscriber(known, submission.Subscriber)
+		r.replaceSubscriber(known, &submission)
 	case r.Directory.GetSelf() == nil:
 		r.Refuse(submission.Subscriber, "the relay does not know the fleet")
 	case len(r.byTag) >= relayprotocol.MaxFollowedJobs:
@@ -53,15 +53,15 @@ func (r *Relay) Submit(now time.Duration, submission Submission) bool {
 	return r.HasJob(submission.RequestDigest)
 }
 
-func (r *Relay) replaceSubscriber(j *job, subscriber Subscriber) {
+func (r *Relay) replaceSubscriber(j *job, submission *Submission) {
 	r.answerDevice(j, newRefusal(retryAfterMs, "the request came again on another connection"))
 	delete(r.bySubscriber, j.Subscriber)
-	j.Subscriber, r.bySubscriber[subscriber] = subscriber, j
+	j.Subscriber, r.bySubscriber[submission.Subscriber] = submission.Subscriber, j
 	if j.ack != nil {
 		r.answerDevice(j, *j.ack)
 	}
 	if !j.isSent {
-		j.expiresAt = r.now + inputTimeout
+		j.expiresAt, j.IsAhead, j.mayProceed = r.now+inputTimeout, submission.IsAhead, !submission.IsAhead
 		r.dropAbandonedJobs(j)
 		r.reviewJob(j)
 	}
@@ -69,7 +69,7 @@ func (r *Relay) replaceSubscriber(j *job, subscriber Subscriber) {
 
 func (r *Relay) startJob(submission Submission) {
 	r.lastSerial++
-	j := &job{Submission: submission, serial: r.lastSerial, expiresAt: r.now + inputTimeout, binding: binding{isDeferred: true}}
+	j := &job{Submission: submission, serial: r.lastSerial, mayProceed: !submission.IsAhead, expiresAt: r.now + inputTimeout, binding: binding{isDeferred: true}}
 	r.byDigest[j.RequestDigest], r.byTag[j.getTag()], r.bySubscriber[j.Subscriber] = j, j, j
 	heap.Push(&r.timers, j)
 	device, sequence := j.getDevice(), j.Request.JobID.Sequence
@@ -120,15 +120,26 @@ func (r *Relay) dropAbandonedJobs(next *job) {
 	}
 }
 
+// Proceed follows a relayprotocol.DeviceProceed.
+func (r *Relay) Proceed(now time.Duration, subscriber Subscriber) {
+	if j := r.bySubscriber[subscriber]; j != nil {
+		r.now, j.mayProceed = now, true
+		r.reviewJob(j)
+	}
+}
+
+// isComplete reports whether j needs nothing more from its device.
+func (j *job) isComplete() bool { return j.inputAt != 0 && j.mayProceed }
+
 // advanceDevice sends the device's oldest jobs if they are ready, and binds the deferred ones that soon will be.
 func (r *Relay) advanceDevice(device record.DeviceID) {
-	for len(r.unsent[device]) > 0 && r.unsent[device][0].inputAt != 0 && r.unsent[device][0].boundAt != 0 {
+	for len(r.unsent[device]) > 0 && r.unsent[device][0].isComplete() && r.unsent[device][0].boundAt != 0 {
 		j := r.unsent[device][0]
 		r.removeUnsent(device, 0, 1)
 		r.startCarriage(j)
 	}
 	// A failed binding shortens the list.
-	for index := 0; index < len(r.unsent[device]) && r.unsent[device][index].inputAt != 0; index++ {
+	for index := 0; index < len(r.unsent[device]) && r.unsent[device][index].isComplete(); index++ {
 		if j := r.unsent[device][index]; j.isDeferred {
 			j.isDeferred = false
 			r.completeBinding(j)
@@ -149,6 +160,7 @@ func (r *Relay) Cancel(now time.Duration, subscriber Subscriber) {
 		r.now, j.Subscriber = now, Subscriber{}
 		if delete(r.bySubscriber, subscriber); !j.isSent {
 			r.denyJob(j, newRefusal(retryAfterMs, "an earlier request was canceled"))
+			delete(r.refusals, j.getDevice()) // The device knows, and may repeat this request at another relay.
 		}
 	}
 }

@@ -49,6 +49,8 @@ type Submission struct {
 	// IsAcked is the device's word that the log has the request. The relay then takes over the logged runs, and needs
 	// the input only for those that lack it.
 	IsAcked bool
+	// IsAhead is the device's word that an earlier request may still be at another relay. No seat gets this one before Proceed.
+	IsAhead bool
 }
 
 // Relay is not safe for concurrent use. The argument now of its methods is a monotonic time above zero.
@@ -94,6 +96,8 @@ type job struct {
 	// inputAt is when the relay had the verified input, or 0.
 	inputAt  time.Duration
 	hasEnded bool
+	// mayProceed is false while the job waits for Proceed.
+	mayProceed bool
 	// expiresAt ends the job, in whatever state.
 	expiresAt time.Duration
 	admission

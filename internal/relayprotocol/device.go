@@ -21,6 +21,8 @@ const (
 	DeviceCancel
 	// DevicePing asks for a NoticePong.
 	DevicePing
+	// DeviceProceed says that the inputs of the requests before that with Tag have arrived at their relays.
+	DeviceProceed
 )
 
 // DeviceMessage is what a device sends on its upload.DeviceChannel. The relay's messages are of type deviceprotocol.AnswerBatch.
@@ -32,13 +34,16 @@ type DeviceMessage struct {
 	// Authorization comes with a device's requests until the relay has taken one on this channel. It covers an upload.Authorization
 	// without a request digest. Every seat can replay the request's own signature.
 	Authorization *record.Signature
+	// IsAhead is whether an earlier request may still be at another relay. This one then waits for a DeviceProceed.
+	IsAhead bool
 }
 
 // Code lists the fields.
 func (m *DeviceMessage) Code(c *codec.Codec) {
-	codec.Enum(c, "message kind", &m.Kind, DeviceSubmit, DevicePing)
+	codec.Enum(c, "message kind", &m.Kind, DeviceSubmit, DeviceProceed)
 	if c.Uint32(&m.Tag); m.Kind == DeviceSubmit || m.Kind == DeviceResubmit {
 		m.Request.Code(c)
+		c.Bool(&m.IsAhead)
 		codec.Optional(c, "authorization", &m.Authorization, (*record.Signature).Code)
 	}
 }

@@ -29,6 +29,8 @@ type principal struct {
 
 // directory holds one owner's devices and readers. No device is ever removed from it.
 type directory struct {
+	// waiting holds the requests that have overtaken their predecessors, by sequence.
+	waiting []waitingRequest
 	// principals is in order of first enrollment, which is the snapshot's order.
 	principals       []*principal
 	devices, readers map[string]*principal

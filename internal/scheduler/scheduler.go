@@ -119,6 +119,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.applyStanding()
 	s.jobs.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
+	s.applyWaitingRequests()
 	s.countPostponedVotes()
 	s.forEachBlock((*Scheduler).applyEvidence)
 	s.updateDerivedState() // The next commit must start from what Restore would derive.

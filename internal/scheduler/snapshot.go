@@ -101,6 +101,9 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	for index := 0; index < len(s.fleet) && version >= lastVoteVersion; index++ {
 		c.Int64(&s.fleet[index].LastVoteMs)
 	}
+	if version >= waitingVersion {
+		s.codeWaitingRequests(c)
+	}
 }
 
 func (s *Scheduler) encodeHeader(c *codec.Codec) { s.codeHeader(c, snapshotVersion) }

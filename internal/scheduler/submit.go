@@ -41,24 +41,37 @@ func (s *Scheduler) applySubmissions(block *blockState) {
 
 // applyRelayBatch takes digests that start with those of batch.
 func (s *Scheduler) applyRelayBatch(carrier record.Owner, batch *payload.RelayBatch, digests []record.Digest) {
-	relay := s.fleet.FindWorker(batch.Relay)
-	// A delegation shows that the key is valid, and that the worker has an address.
-	isCurrent := relay != nil && relay.Endpoint.TLSKey == batch.Key && relay.Delegations.Find(batch.Key) != nil && batch.ExpiryMs >= uint64(s.clock.nowMs)
 	for index := range batch.Submissions {
-		submission, skip := &batch.Submissions[index], Skip{Reason: SkipStaleBatch}
-		if isCurrent {
-			skip = s.applySubmission(carrier, submission, digests[index], relay)
+		submission := &batch.Submissions[index]
+		skip := s.applyRelayedSubmission(carrier, batch, submission, digests[index])
+		if skip.Reason != SkipGap || !submission.IsAhead || !s.addWaitingRequest(carrier, batch, submission, digests[index]) {
+			s.reportSkip(carrier, submission, digests[index], skip)
 		}
-		s.reportSkip(carrier, submission, digests[index], skip)
 	}
 	for _, hedge := range batch.Hedges {
-		if isCurrent && s.jobs.addHedge(batch.Relay.Owner, hedge) {
+		if s.findRelay(batch) != nil && s.jobs.addHedge(batch.Relay.Owner, hedge) {
 			s.authors[carrier].budget.Requests.ChargeUnits(1)
 			s.output.CarriedEntries[carrier][batch.Relay.Owner]++
 		} else {
 			s.authors[carrier].budget.Requests.ChargeUnits(1 + budget.IgnoredEntryUnits)
 		}
 	}
+}
+
+// findRelay returns nil if batch is stale. A delegation shows that the key is valid, and that the worker has an address.
+func (s *Scheduler) findRelay(batch *payload.RelayBatch) *fleet.Worker {
+	relay := s.fleet.FindWorker(batch.Relay)
+	if relay == nil || relay.Endpoint.TLSKey != batch.Key || relay.Delegations.Find(batch.Key) == nil || batch.ExpiryMs < uint64(s.clock.nowMs) {
+		return nil
+	}
+	return relay
+}
+
+func (s *Scheduler) applyRelayedSubmission(carrier record.Owner, batch *payload.RelayBatch, submission *payload.Submission, digest record.Digest) Skip {
+	if relay := s.findRelay(batch); relay != nil {
+		return s.applySubmission(carrier, submission, digest, relay)
+	}
+	return Skip{Reason: SkipStaleBatch}
 }
 
 // reportSkip does nothing if skip has no Reason.

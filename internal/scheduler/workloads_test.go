@@ -22,6 +22,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"straggling-relay":    runStragglingRelay,
 	"relay-batches":       runRelayBatches,
 	"relay-hedges":        runRelayHedges,
+	"waiting-requests":    runWaitingRequests,
 	"relay-without-seats": runRelayWithoutSeats,
 	"revocations":         runRevocations,
 	"attacks":             runAttacks,

@@ -90,9 +90,9 @@ func (s *Sender) recordFailure(relay record.Endpoint) (isNew bool) {
 	return isNew
 }
 
-// chooseRelay returns a random usable relay other than excluded.
-func (s *Sender) chooseRelay(excluded record.Endpoint) (_ record.Endpoint, isFound bool) {
-	usable := slices.DeleteFunc(slices.Clone(s.relays), func(relay record.Endpoint) bool { return relay == excluded || !s.isUsable(relay) })
+// chooseRelay returns a random usable relay that is not excluded.
+func (s *Sender) chooseRelay(excluded ...record.Endpoint) (_ record.Endpoint, isFound bool) {
+	usable := slices.DeleteFunc(slices.Clone(s.relays), func(relay record.Endpoint) bool { return slices.Contains(excluded, relay) || !s.isUsable(relay) })
 	if len(usable) == 0 {
 		return record.Endpoint{}, false
 	}
@@ -108,7 +108,7 @@ func (s *Sender) assignLink(d *Device) bool {
 		s.useSeats(d)
 		return false
 	}
-	relay, isFound := s.chooseRelay(record.Endpoint{})
+	relay, isFound := s.chooseRelay()
 	if !isFound || d.awaitsRelays || s.failureCount >= maxFailedRelays || s.awaitsPrefixRelay(d) {
 		if len(d.unacked) > 0 && !d.awaitsRelays {
 			d.awaitsRelays, s.waiting = true, append(s.waiting, d)
@@ -116,7 +116,7 @@ func (s *Sender) assignLink(d *Device) bool {
 		}
 		return false
 	}
-	candidates := []record.Endpoint{s.preferred}
+	candidates := append(d.listSpareRelays(), s.preferred)
 	if len(d.unacked) > 0 {
 		candidates = append(candidates, d.unacked[0].PartlyUploadedTo)
 	}
@@ -176,7 +176,7 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 		s.startBypass()
 	}
 	s.failSuspects(askedAt, nil)
-	if relay, isFound := s.chooseRelay(record.Endpoint{}); isFound && wasBypassed {
+	if relay, isFound := s.chooseRelay(); isFound && wasBypassed {
 		s.getLink(relay) // Its greeting ends the bypass.
 	}
 	s.releaseWaiting()
@@ -185,7 +185,7 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 // forgiveRelays follows a discovery. The failures may have been the uplink's, so relays are tried again if no other is left, or
 // if they have the prefix of an input.
 func (s *Sender) forgiveRelays() {
-	if _, isFound := s.chooseRelay(record.Endpoint{}); !isFound {
+	if _, isFound := s.chooseRelay(); !isFound {
 		s.avoidedUntil = nil
 	}
 	for _, d := range s.waiting {

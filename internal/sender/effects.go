@@ -26,6 +26,14 @@ type SendRequest struct {
 	Job  *Job
 	// IsAcked tells the relay that the request is in the log, and that its input may follow much later.
 	IsAcked bool
+	// IsAhead tells the relay to wait for a Proceed, since an earlier request may still be at another relay.
+	IsAhead bool
+}
+
+// Proceed lets the relay take the request with Tag to the log.
+type Proceed struct {
+	Link *Link
+	Tag  uint32
 }
 
 // SendInput sends the input of the request with Tag. The caller reports with Sender.HandleWritten when the socket has taken it,
@@ -57,6 +65,7 @@ func (Connect) isEffect()     {}
 func (Disconnect) isEffect()  {}
 func (Ping) isEffect()        {}
 func (SendRequest) isEffect() {}
+func (Proceed) isEffect()     {}
 func (SendInput) isEffect()   {}
 func (Cancel) isEffect()      {}
 func (UseSeats) isEffect()    {}

@@ -51,19 +51,30 @@ func (d *Device) getNextJob() *Job {
 	for len(d.resends) > 0 && (d.resends[0].link != d.link || d.resends[0].isWriting || d.resends[0].deliveredAt != 0) {
 		d.resends = d.resends[1:]
 	}
-	for d.sentCount < len(d.unacked) && !d.unacked[d.sentCount].awaitsAck() {
-		d.sentCount, d.sentBytes = d.sentCount+1, d.sentBytes+d.unacked[d.sentCount].InputBytes
-	}
-	hasRoom := d.sentCount < min(len(d.unacked), MaxUnackedJobs) && d.sentBytes < MaxUnackedBytes && (d.window == 0 || d.sentCount < d.window)
-	isMoving := d.nextLink != nil && d.nextLink.isEstablished
-	switch {
-	case d.isStreaming:
-	case hasRoom && !isMoving && !d.retryTimer.isSet() && (len(d.resends) == 0 || d.unacked[d.sentCount].wasSent):
-		return d.unacked[d.sentCount]
+	switch j := d.getNextRequest(); {
+	case d.isStreaming():
+	case j != nil && (len(d.resends) == 0 || j.wasSent):
+		return j
 	case len(d.resends) > 0:
 		return d.resends[0]
 	}
 	return nil
+}
+
+// getNextRequest returns the oldest job that no relay has, or nil if that must wait for an ack or a retry-after.
+func (d *Device) getNextRequest() *Job {
+	for d.sentCount < len(d.unacked) && !d.unacked[d.sentCount].awaitsAck() {
+		d.sentCount, d.sentBytes = d.sentCount+1, d.sentBytes+d.unacked[d.sentCount].InputBytes
+	}
+	if d.sentCount >= min(len(d.unacked), MaxUnackedJobs) || d.sentBytes >= MaxUnackedBytes || d.window != 0 && d.sentCount >= d.window || d.retryTimer.isSet() {
+		return nil
+	}
+	return d.unacked[d.sentCount]
+}
+
+// isStreaming reports whether the socket of d.link has yet to take a stream of d.
+func (d *Device) isStreaming() bool {
+	return d.link != nil && slices.ContainsFunc(d.link.streams, func(j *Job) bool { return j.device == d })
 }
 
 // advanceDevice follows each change that may let d send.
@@ -72,8 +83,20 @@ func (s *Sender) advanceDevice(d *Device) {
 	if d.link == nil && (len(d.unacked) == 0 || d.retryTimer.isSet() || !s.assignLink(d)) {
 		return
 	}
-	s.queueDevice(d)
+	for sentCount := -1; sentCount != d.sentCount; {
+		sentCount = d.sentCount
+		s.selectLink(d)
+		s.queueDevice(d)
+		s.serveLink(d.link)
+	}
+}
+
+// serveLinks follows a recall of the jobs of d.
+func (s *Sender) serveLinks(d *Device) {
 	s.serveLink(d.link)
+	for _, spare := range d.spareLinks {
+		s.serveLink(spare)
+	}
 }
 
 func (s *Sender) queueDevice(d *Device) {
@@ -110,7 +133,7 @@ func (s *Sender) serveQueue(l *Link, isStream bool) bool {
 	switch {
 	case len(*queue) == 0 || l.unackedCount >= maxLinkUnackedJobs:
 		return false
-	case !isStream && l.unwrittenInlineBytes >= maxUnwrittenInlineBytes, isStream && l.streamCount >= MaxLinkStreams:
+	case !isStream && l.unwrittenInlineBytes >= maxUnwrittenInlineBytes, isStream && len(l.streams) >= MaxLinkStreams:
 		return false
 	case isStream && !s.hasFreeStream():
 		s.lacksStreams = true
@@ -120,10 +143,13 @@ func (s *Sender) serveQueue(l *Link, isStream bool) bool {
 	(*queue)[0], *queue, d.isQueued = nil, (*queue)[1:], false
 	if j := d.getNextJob(); j != nil && j.isStream() == isStream {
 		if !j.isAcked {
+			d.markAhead()
 			d.sentCount, d.sentBytes = d.sentCount+1, d.sentBytes+j.InputBytes
 			s.sendRequest(j, l)
 		}
-		s.sendInput(j)
+		if s.sendInput(j); j.awaitsEarlierInputs {
+			s.releaseRequests(d)
+		}
 	}
 	s.queueDevice(d)
 	return true
@@ -148,14 +174,13 @@ func (s *Sender) sendRequest(j *Job, l *Link) {
 	}
 	l.usedAt = s.now
 	s.timers.schedule(&j.timer, max(j.dueAt, s.now)+s.getProbeDelay())
-	s.emit(SendRequest{l, j.tag, j, j.isAcked})
+	s.emit(SendRequest{l, j.tag, j, j.isAcked, j.awaitsEarlierInputs})
 }
 
 func (s *Sender) sendInput(j *Job) {
 	l := j.link
 	if j.isWriting, j.sentAt = true, s.now; j.isStream() {
-		s.streams, j.device.isStreaming = append(s.streams, j), true
-		l.streamCount++
+		s.streams, l.streams, l.uploads = append(s.streams, j), append(l.streams, j), append(l.uploads, j)
 	} else {
 		l.unwrittenInlineBytes += j.InputBytes + requestBytes
 	}
@@ -167,8 +192,8 @@ func (s *Sender) endWriting(j *Job) {
 	switch {
 	case !j.isWriting:
 	case j.isStream():
-		s.streams, j.device.isStreaming = slices.DeleteFunc(s.streams, func(other *Job) bool { return other == j }), false
-		j.link.streamCount--
+		isJob := func(other *Job) bool { return other == j }
+		s.streams, j.link.streams = slices.DeleteFunc(s.streams, isJob), slices.DeleteFunc(j.link.streams, isJob)
 	default:
 		j.link.unwrittenInlineBytes -= j.InputBytes + requestBytes
 	}
@@ -195,7 +220,12 @@ func (s *Sender) HandleProgress(now time.Duration, j *Job, confirmedBytes int) (
 	j.PartlyUploadedTo, j.uploadDuration = l.Relay, max(j.uploadDuration, now-j.sentAt)
 	if s.recordProgress(l); confirmedBytes >= j.InputBytes {
 		j.deliveredAt = now
-		s.HandleWritten(now, l, j.tag)
+		if s.endUpload(j); j.device.spreadCount > 0 {
+			s.releaseRequests(j.device)
+		}
+		s.endWriting(j)
+		s.advanceDevice(j.device)
+		s.serveLink(l)
 	}
 	return true
 }
@@ -203,11 +233,12 @@ func (s *Sender) HandleProgress(now time.Duration, j *Job, confirmedBytes int) (
 // detachJob forgets the tag of j.
 func (s *Sender) detachJob(j *Job) {
 	if l := j.link; l != nil {
+		s.endUpload(j)
 		if s.endWriting(j); !j.isAcked {
 			l.unackedCount--
 		}
 		delete(l.jobs, j.tag)
-		j.link, l.usedAt = nil, s.now
+		j.link, j.awaitsEarlierInputs, l.usedAt = nil, false, s.now
 		s.timers.cancel(&j.timer)
 	}
 }
@@ -229,13 +260,17 @@ func (s *Sender) recallJobs(d *Device, index int) {
 			s.cancelJob(j)
 		}
 	}
+	d.spreadCount = min(d.spreadCount, d.sentCount)
 }
 
 // removeAcked drops the acked and finished jobs at the front.
 func (s *Sender) removeAcked(d *Device) {
+	if d.spreadCount > 0 {
+		s.releaseRequests(d)
+	}
 	for len(d.unacked) > 0 && !d.unacked[0].awaitsAck() {
 		if d.sentCount > 0 {
-			d.sentCount, d.sentBytes = d.sentCount-1, d.sentBytes-d.unacked[0].InputBytes
+			d.sentCount, d.sentBytes, d.spreadCount = d.sentCount-1, d.sentBytes-d.unacked[0].InputBytes, max(d.spreadCount-1, 0)
 		}
 		d.unacked[0], d.unacked = nil, d.unacked[1:]
 	}
@@ -260,6 +295,10 @@ func (s *Sender) HandleRefusal(now time.Duration, j *Job, retryAfter time.Durati
 		return
 	}
 	s.recallJobs(d, slices.Index(d.unacked, j))
+	if d.link != l { // That relay refuses the later requests until it gets this one again.
+		d.spareLinks = nil
+		s.setLink(d, l)
+	}
 	if d.refusalCount == 0 {
 		d.refusedSince = now
 	}

@@ -14,8 +14,11 @@ import (
 // idleTimeout closes a link without jobs. It is below the relay's own timeout and that of most NAT routers, so no keepalive is needed.
 const idleTimeout = 4 * time.Minute
 
-// moveInterval spaces the moves of one device. Each waits for its acks, and a relay most often advises its busiest device.
-const moveInterval = 5 * time.Second
+// spareTimeout replaces it for a link that is no device's present one. It spans the pauses between a device's bursts.
+const spareTimeout = 30 * time.Second
+
+// moveInterval spaces the moves of one device, since a relay most often advises its busiest device.
+const moveInterval = time.Second
 
 // Link is one connection to a relay.
 type Link struct {
@@ -30,11 +33,14 @@ type Link struct {
 	jobs       map[uint32]*Job
 	lastTag    uint32
 
-	inlineQueue, streamQueue                        []*Device
-	unackedCount, unwrittenInlineBytes, streamCount int
+	inlineQueue, streamQueue           []*Device
+	unackedCount, unwrittenInlineBytes int
+	// streams is this link's part of Sender.streams.
+	streams []*Job
 	// usedAt is when a job last came or left.
 	usedAt time.Duration
 	liveness
+	uploadQueue
 	timer timer
 }
 
@@ -86,7 +92,7 @@ func (s *Sender) openLink(relay record.Endpoint) *Link {
 	return l
 }
 
-// setLink gives d the link l, which may be nil. d has no unacked request on its earlier one.
+// setLink gives d the link l, which may be nil.
 func (s *Sender) setLink(d *Device, l *Link) {
 	for _, earlier := range []*Link{d.link, d.nextLink} {
 		if earlier != nil && earlier != l {
@@ -104,7 +110,9 @@ func (s *Sender) setLink(d *Device, l *Link) {
 
 // HandleMove follows the advice of the relay of j to send that job's device to relay.
 func (s *Sender) HandleMove(now time.Duration, j *Job, relay record.Endpoint) {
-	if d := j.device; d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
+	d := j.device
+	d.spareLinks = slices.DeleteFunc(d.spareLinks, func(spare *Link) bool { return spare == j.link })
+	if d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
 		s.now, d.nextMoveAt = now, now+moveInterval
 		s.startMove(d, relay)
 		s.advanceDevice(d)
@@ -118,7 +126,7 @@ func (s *Sender) startMove(d *Device, relay record.Endpoint) {
 }
 
 func (s *Sender) finishMove(d *Device) {
-	if d.nextLink != nil && d.nextLink.isEstablished && d.sentCount == 0 && d.getNextJob() == nil && !d.isStreaming {
+	if d.nextLink != nil && d.nextLink.isEstablished && !d.isStreaming() && (d.getNextJob() == nil || len(d.resends) == 0) {
 		s.setLink(d, d.nextLink)
 	}
 }
@@ -138,10 +146,18 @@ func (s *Sender) leaveRelay(j *Job) {
 		s.HandleRefusal(s.now, j, 0)
 		return
 	}
-	s.recallJobs(d, 0)
-	s.setLink(d, nil)
+	if s.recallLink(d, l); d.link == l {
+		s.setLink(d, nil)
+	}
 	s.advanceDevice(d)
 	s.serveLink(l)
+}
+
+// recallLink recalls the jobs of d from the first one on l.
+func (s *Sender) recallLink(d *Device, l *Link) {
+	if index := slices.IndexFunc(d.unacked, func(j *Job) bool { return j.link == l && !j.isAcked }); index >= 0 {
+		s.recallJobs(d, index)
+	}
 }
 
 // HandleClose reports that the connection has ended, or that the dial has failed. A relay that has served is dialed again, since
@@ -170,16 +186,24 @@ func (s *Sender) HandleClose(now time.Duration, l *Link, isFaulty bool) {
 func (s *Sender) closeLink(l *Link, getReplacement func() *Link) {
 	l.isClosed, s.links = true, slices.DeleteFunc(s.links, func(other *Link) bool { return other == l })
 	s.timers.cancel(&l.timer)
-	devices, acked := l.listDevices(), l.listAckedJobs()
-	for _, j := range acked {
-		s.detachJob(j)
+	devices := l.listDevices()
+	var acked, unacked []*Job
+	for _, tag := range slices.Sorted(maps.Keys(l.jobs)) {
+		if j := l.jobs[tag]; j.isAcked {
+			s.detachJob(j)
+			acked = append(acked, j)
+		} else {
+			unacked = append(unacked, j)
+		}
+	}
+	for _, j := range unacked {
+		s.recallLink(j.device, l)
 	}
 	for _, d := range devices {
 		if d.link != l {
 			d.nextLink = nil
 			continue
 		}
-		s.recallJobs(d, 0)
 		if next := d.nextLink; next != nil || len(d.unacked) == 0 {
 			s.setLink(d, next)
 		} else {
@@ -188,6 +212,8 @@ func (s *Sender) closeLink(l *Link, getReplacement func() *Link) {
 	}
 	for _, j := range acked {
 		s.resendAcked(j, getReplacement)
+	}
+	for _, j := range slices.Concat(acked, unacked) {
 		devices = append(devices, j.device)
 	}
 	for _, d := range devices {
@@ -196,15 +222,6 @@ func (s *Sender) closeLink(l *Link, getReplacement func() *Link) {
 	if len(s.links) > 0 {
 		s.serveLink(s.links[0]) // Other links may wait for the streams of l.
 	}
-}
-
-func (l *Link) listAckedJobs() (acked []*Job) {
-	for _, tag := range slices.Sorted(maps.Keys(l.jobs)) {
-		if l.jobs[tag].isAcked {
-			acked = append(acked, l.jobs[tag])
-		}
-	}
-	return acked
 }
 
 // resendAcked asks the relay of j's device to finish j. Without one, the seats must.
@@ -223,13 +240,13 @@ func (s *Sender) resendAcked(j *Job, getReplacement func() *Link) {
 	d.resends = append(d.resends, j)
 }
 
-// scheduleIdleTimeout does nothing to a link with jobs. One that no device uses closes soon, unless it has yet to answer.
+// scheduleIdleTimeout does nothing to a link with jobs. One that no device uses closes sooner, unless it has yet to answer.
 func (s *Sender) scheduleIdleTimeout(l *Link) {
 	if l.isClosed || len(l.jobs) > 0 {
 		return
 	}
 	if l.awaitedSince, l.suspectedAt, l.testCount = 0, 0, 0; len(l.devices) == 0 && l.isEstablished {
-		s.timers.schedule(&l.timer, s.now+maxProbeInterval)
+		s.timers.schedule(&l.timer, s.now+spareTimeout)
 	} else {
 		s.timers.schedule(&l.timer, max(l.usedAt+idleTimeout, s.now+1))
 	}

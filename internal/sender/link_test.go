@@ -2,7 +2,6 @@ package sender
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +12,7 @@ func TestDeviceFollowsOneMoveInEachInterval(t *testing.T) {
 	s, d, relays := New(1), new(Device), []record.Endpoint{{Address: "a"}, {Address: "b"}}
 	s.RestoreRelays(relays)
 	moveCount := 0
-	for now := time.Second; now <= 2*moveInterval; now += time.Second {
+	for now := moveInterval / 5; now <= 2*moveInterval; now += moveInterval / 5 {
 		j := new(Job)
 		s.Submit(now, d, j)
 		before := j.link

@@ -52,6 +52,8 @@ type modelJob struct {
 type modelLink struct {
 	jobs     map[uint32]*modelJob
 	isClosed bool
+	// isHeld is true for the tags that wait for a Proceed.
+	isHeld map[uint32]bool
 }
 
 // model drives a Sender with relays, seats and a log that answer after fixed delays.
@@ -66,7 +68,7 @@ type model struct {
 	faults    []relayFault
 	jobs      []*modelJob
 	// The counts are of the effects.
-	seatCount, connectCount int
+	seatCount, connectCount, aheadCount int
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -133,7 +135,7 @@ func (m *model) performEffect(effect Effect) {
 		m.schedule(3*m.delay, func() { m.HandleDiscovery(m.time, slices.Clone(m.endpoints), true) })
 	case Connect:
 		m.connectCount++
-		effect.Link.Value = &modelLink{jobs: map[uint32]*modelJob{}}
+		effect.Link.Value = &modelLink{jobs: map[uint32]*modelJob{}, isHeld: map[uint32]bool{}}
 		m.sendToRelay(effect.Link, dialRoundTrips*m.delay, func(relayFault) { m.HandlePong(m.time, effect.Link) })
 	case Disconnect:
 		effect.Link.Value.(*modelLink).isClosed = true
@@ -143,6 +145,8 @@ func (m *model) performEffect(effect Effect) {
 		delete(effect.Link.Value.(*modelLink).jobs, effect.Tag)
 	case SendRequest:
 		m.checkRequest(effect)
+	case Proceed:
+		m.checkProceed(effect)
 	case SendInput:
 		writeTime := time.Duration(effect.Job.InputBytes) * 10
 		m.schedule(writeTime, func() { m.HandleWritten(m.time, effect.Link, effect.Tag) })
@@ -155,7 +159,7 @@ func (m *model) performEffect(effect Effect) {
 	}
 }
 
-// checkRequest requires a device's unacked requests to be on one link, in order and within the limits.
+// checkRequest requires a device's unacked requests to be in order and within the limits, and to be ahead if an earlier one is on another link.
 func (m *model) checkRequest(effect SendRequest) {
 	sent := effect.Job.Value.(*modelJob)
 	if effect.Link.FindJob(effect.Tag) != effect.Job {
@@ -165,11 +169,32 @@ func (m *model) checkRequest(effect SendRequest) {
 	for index, earlier := range sent.device.unacked {
 		if earlier.sequence < sent.sequence && !sent.isAcked {
 			require.Less(m.t, index, MaxUnackedJobs)
-			require.Same(m.t, effect.Link, earlier.current.link)
-			require.Less(m.t, earlier.current.tag, effect.Tag)
+			require.NotNil(m.t, earlier.current.link)
+			if earlier.current.link == effect.Link {
+				require.Less(m.t, earlier.current.tag, effect.Tag)
+			} else {
+				require.True(m.t, effect.IsAhead)
+			}
 		}
 	}
-	require.LessOrEqual(m.t, effect.Link.streamCount, MaxLinkStreams)
+	if effect.Link.Value.(*modelLink).isHeld[effect.Tag] = effect.IsAhead; effect.IsAhead {
+		m.aheadCount++
+	}
+	require.LessOrEqual(m.t, len(effect.Link.streams), MaxLinkStreams)
+}
+
+// checkProceed requires the earlier inputs on other links to have arrived.
+func (m *model) checkProceed(effect Proceed) {
+	j := effect.Link.FindJob(effect.Tag)
+	if j == nil {
+		return
+	}
+	for _, earlier := range j.Value.(*modelJob).device.unacked {
+		if earlier.sequence < j.Value.(*modelJob).sequence && earlier.current.link != effect.Link {
+			require.True(m.t, earlier.current.IsDelivered())
+		}
+	}
+	delete(effect.Link.Value.(*modelLink).isHeld, effect.Tag)
 }
 
 func (m *model) receiveInput(j *Job, fault relayFault) {
@@ -191,7 +216,7 @@ func (m *model) receiveInput(j *Job, fault relayFault) {
 
 func (m *model) logRequest(j *Job, _ relayFault) {
 	job := j.Value.(*modelJob)
-	if job.sequence > job.device.loggedCount+1 {
+	if job.sequence > job.device.loggedCount+1 || j.link.Value.(*modelLink).isHeld[j.tag] {
 		m.answerJob(j.link, j.tag, 10*time.Millisecond, m.logRequest)
 		return
 	}
@@ -281,7 +306,12 @@ func TestEveryJobEndsInOrderUnderRandomFaults(t *testing.T) {
 	for fault := range faultCount {
 		faults = append(faults, fault)
 	}
-	runSeeds(t, 150, func(m *model) { m.runLoad(faults...) })
+	aheadCount := 0
+	runSeeds(t, 150, func(m *model) {
+		m.runLoad(faults...)
+		aheadCount += m.aheadCount
+	})
+	require.Greater(t, aheadCount, 100, "the faults must also meet devices that use several relays")
 }
 
 func TestRefusalsAndMovesReachNoSeat(t *testing.T) {

@@ -4,7 +4,7 @@
 //	queued ─▶ sent ─▶ written ─▶ delivered ─▶ acked ─▶ finished
 //
 // Invariants:
-//   - A device's requests without an ack are on one link, in order.
+//   - A device sends its requests in order. One that follows an unacked request on another link is marked as ahead.
 //   - A request is sent only once its link has taken the earlier inputs. So TCP paces a device, and no rate is estimated.
 //   - Refusals send no device to the seats while those list its relays.
 //   - Silence fails a relay only once another server has answered a later question, so a slow or broken uplink fails none.
@@ -40,18 +40,20 @@ type Device struct {
 	// Value is the caller's.
 	Value any
 
-	// unacked starts at the oldest job without an ack. link has got its first sentCount, which have sentBytes of input.
-	unacked              []*Job
-	sentCount, sentBytes int
+	// unacked starts at the oldest job without an ack. Relays have got its first sentCount, which have sentBytes of input.
+	// Only the first spreadCount may be on other links than the last.
+	unacked                           []*Job
+	sentCount, sentBytes, spreadCount int
 	// resends holds the acked jobs whose inputs link has yet to get.
 	resends []*Job
-	// link is nil before the first job and after a failure. nextLink, unless it is nil, replaces it once sentCount is 0.
+	// link is nil before the first job and after a failure. nextLink, unless it is nil, replaces it once that relay has answered.
 	link, nextLink *Link
-	nextMoveAt     time.Duration
+	// spareLinks may replace link for any input. They may be closed.
+	spareLinks []*Link
+	nextMoveAt time.Duration
 	// advancedAt is the time of the last ack.
-	advancedAt  time.Duration
-	isQueued    bool
-	isStreaming bool
+	advancedAt time.Duration
+	isQueued   bool
 	// awaitsRelays is true while the device is in directory.waiting.
 	awaitsRelays bool
 
@@ -79,9 +81,11 @@ type Job struct {
 	// wasSent stays true when the job leaves its link.
 	wasSent, isAcked, isFinished bool
 	// isWriting is true from SendInput until the socket has taken the input.
-	isWriting      bool
-	isEscalated    bool
-	confirmedBytes int
+	isWriting   bool
+	isEscalated bool
+	// awaitsEarlierInputs is true from a request that is ahead until its Proceed.
+	awaitsEarlierInputs bool
+	confirmedBytes      int
 	// sentAt is the time of the last SendRequest or SendInput. deliveredAt is 0 until link has confirmed the whole input.
 	sentAt, deliveredAt time.Duration
 	// uploadDuration is the longest time from a SendInput to its progress.
@@ -120,9 +124,8 @@ func (s *Sender) Submit(now time.Duration, d *Device, j *Job) {
 // Withdraw finishes the jobs of d that have no ack.
 func (s *Sender) Withdraw(now time.Duration, d *Device) {
 	s.now = now
-	link := d.link
 	s.withdrawJobs(d)
-	s.serveLink(link)
+	s.serveLinks(d)
 }
 
 func (s *Sender) withdrawJobs(d *Device) {
@@ -188,6 +191,7 @@ func (s *Sender) HandleDenial(now time.Duration, j *Job) {
 		s.detachJob(j)
 		s.useSeats(d)
 		s.serveLink(link)
+		s.serveLinks(d)
 	}
 }
 
@@ -208,7 +212,7 @@ func (s *Sender) escalateJob(j *Job) {
 
 // IsUploading reports whether the device is connected to a relay that lacks the input of its last request, or waits for its turn on that link.
 func (d *Device) IsUploading() bool {
-	return d.link != nil && d.link.isEstablished && (d.isQueued || d.isStreaming || d.sentCount > 0 && !d.unacked[d.sentCount-1].IsDelivered())
+	return d.link != nil && d.link.isEstablished && (d.isQueued || d.isStreaming() || d.sentCount > 0 && !d.unacked[d.sentCount-1].IsDelivered())
 }
 
 // IsWindowFull reports whether a request waits for the acks of earlier ones, unless IsUploading.

@@ -59,7 +59,7 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 		return err
 	}
 	w := d.worker
-	submission := relay.Submission{SignedRequest: message.Request, Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}}
+	submission := relay.Submission{SignedRequest: message.Request, Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}, IsAhead: message.IsAhead}
 	submission.IsAcked = message.Kind == relayprotocol.DeviceResubmit
 	hasRequest := message.Kind == relayprotocol.DeviceSubmit || submission.IsAcked
 	isAuthorized := hasRequest && d.authorizeSubmission(&submission, message.Authorization)
@@ -73,6 +73,8 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(w.getRelayTime())})
 	case message.Kind == relayprotocol.DeviceCancel:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
+	case message.Kind == relayprotocol.DeviceProceed:
+		w.relay.Proceed(w.getRelayTime(), submission.Subscriber)
 	case w.relay.Directory.GetSelf() == nil || isAuthorized && (w.draining || w.isCutOffLocked()) && !w.relay.HasJob(submission.RequestDigest):
 		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case !isAuthorized:

@@ -139,6 +139,9 @@ func (c *client) performEffects() {
 			effect.Link.Value.(*socket).send(&relayprotocol.DeviceMessage{Kind: relayprotocol.DevicePing})
 		case sender.Cancel:
 			effect.Link.Value.(*socket).send(&relayprotocol.DeviceMessage{Kind: relayprotocol.DeviceCancel, Tag: effect.Tag})
+		case sender.Proceed:
+			c.simulation.counters["RequestsSentAhead"]++
+			effect.Link.Value.(*socket).send(&relayprotocol.DeviceMessage{Kind: relayprotocol.DeviceProceed, Tag: effect.Tag})
 		case sender.SendRequest:
 			if j := findJob(effect.Job); j != nil {
 				c.sendRequest(j, effect)
@@ -176,7 +179,7 @@ func (c *client) connectLink(link *sender.Link) {
 
 func (c *client) sendRequest(j *job, effect sender.SendRequest) {
 	message := relayprotocol.DeviceMessage{Kind: relayprotocol.DeviceSubmit, Tag: effect.Tag, Request: record.SignedRequest{Request: j.request, Signature: j.signRequest(c.owner)}}
-	if effect.IsAcked {
+	if message.IsAhead = effect.IsAhead; effect.IsAcked {
 		message.Kind = relayprotocol.DeviceResubmit
 		c.simulation.counters["Takeovers"]++
 	}

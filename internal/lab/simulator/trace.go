@@ -59,7 +59,7 @@ func (s *simulation) describeMessage(message any) string {
 		kind := [...]string{"", "offer", "release", "proof", "reply", "vote", "proofRequest"}[message.Kind]
 		add("%s(%x) %v mayQueue %v verdict %d waitMs %d", kind, message.RequestDigest[:4], message.Replicas, message.MayQueue, message.Verdict, message.WaitMs)
 	case *relayprotocol.DeviceMessage:
-		if kind := [...]string{"", "submit", "resubmit", "cancel", "ping"}[message.Kind]; message.Kind <= relayprotocol.DeviceResubmit {
+		if kind := [...]string{"", "submit", "resubmit", "cancel", "ping", "proceed"}[message.Kind]; message.Kind <= relayprotocol.DeviceResubmit {
 			addRequest(kind, message.Tag, &message.Request.Request)
 		} else {
 			add("%s(tag %d)", kind, message.Tag)

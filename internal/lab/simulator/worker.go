@@ -212,13 +212,15 @@ func (w *worker) acceptConnection(accepted *socket, greeting any) {
 // handleDeviceMessage leaves the request's signature to the carrier.
 func (w *worker) handleDeviceMessage(from *channel, message *relayprotocol.DeviceMessage) {
 	now, subscriber := w.getUptime(), relay.Subscriber{Link: from, Tag: message.Tag}
-	submission := relay.Submission{SignedRequest: message.Request, Subscriber: subscriber, IsAcked: message.Kind == relayprotocol.DeviceResubmit}
+	submission := relay.Submission{SignedRequest: message.Request, Subscriber: subscriber, IsAcked: message.Kind == relayprotocol.DeviceResubmit, IsAhead: message.IsAhead}
 	switch submission.DeviceKey = w.relay.Directory.FindDeviceKey(message.Request.Request.JobID.Device); {
 	case message.Kind == relayprotocol.DevicePing:
 		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(now)})
 	case message.Kind == relayprotocol.DeviceCancel:
 		delete(from.digests, message.Tag)
 		w.relay.Cancel(now, subscriber)
+	case message.Kind == relayprotocol.DeviceProceed:
+		w.relay.Proceed(now, subscriber)
 	case w.relay.Directory.GetSelf() == nil || w.isCutOff() && !w.relay.HasJob(w.simulation.consortium.Manifest.ID().Hash(&submission.Request)):
 		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case submission.DeviceKey == record.PublicKey{}:

@@ -1,0 +1,72 @@
+package scheduler
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// This file restores the order of a device that sends through several relays. A request that has overtaken its predecessor
+// waits until that is logged, or until its own batch expires.
+
+// maxWaitingRequests bounds those of one device owner. Each costs a lookup in every commit.
+const maxWaitingRequests = 1024
+
+// waitingVersion is the first snapshot version with the waiting requests.
+const waitingVersion = 41
+
+type waitingRequest struct {
+	carrier record.Owner
+	digest  record.Digest
+	// batch has only the request's submission.
+	batch payload.RelayBatch
+}
+
+func (w *waitingRequest) getJobID() record.JobID { return w.batch.Submissions[0].Request.JobID }
+
+func (w *waitingRequest) code(c *codec.Codec) {
+	w.carrier.Code(c)
+	w.digest.Code(c)
+	if w.batch.Code(c); len(w.batch.Submissions) != 1 {
+		c.Failf("a waiting request has %d submissions, expected 1", len(w.batch.Submissions))
+	}
+}
+
+// addWaitingRequest reports false if the owner's list is full. It keeps that sorted by sequence.
+func (s *Scheduler) addWaitingRequest(carrier record.Owner, batch *payload.RelayBatch, submission *payload.Submission, digest record.Digest) bool {
+	waiting := s.directories[batch.Relay.Owner].waiting
+	if len(waiting) >= maxWaitingRequests {
+		return false
+	}
+	added := waitingRequest{carrier, digest, payload.RelayBatch{Relay: batch.Relay, Key: batch.Key, ExpiryMs: batch.ExpiryMs, Submissions: []payload.Submission{*submission}}}
+	index := sort.Search(len(waiting), func(index int) bool { return waiting[index].getJobID().Sequence > submission.Request.JobID.Sequence })
+	s.directories[batch.Relay.Owner].waiting = slices.Insert(waiting, index, added)
+	return true
+}
+
+// applyWaitingRequests follows the submissions of a commit. One pass suffices, since each request precedes its successor.
+func (s *Scheduler) applyWaitingRequests() {
+	for owner := range s.directories {
+		waiting := s.directories[owner].waiting
+		kept := waiting[:0]
+		for _, request := range waiting {
+			submission := &request.batch.Submissions[0]
+			if skip := s.applyRelayedSubmission(request.carrier, &request.batch, submission, request.digest); skip.Reason == SkipGap {
+				kept = append(kept, request)
+			} else {
+				s.reportSkip(request.carrier, submission, request.digest, skip)
+			}
+		}
+		clear(waiting[len(kept):])
+		s.directories[owner].waiting = kept
+	}
+}
+
+func (s *Scheduler) codeWaitingRequests(c *codec.Codec) {
+	for owner := range s.directories {
+		codec.List(c, "waiting requests", &s.directories[owner].waiting, maxWaitingRequests, (*waitingRequest).code)
+	}
+}
