@@ -83,8 +83,8 @@ type port struct {
 	// getLinkDelay, if not nil, queues a transfer on the relay's link.
 	getLinkDelay func() time.Duration
 	// replyDelay is that of the replies and votes of other owners.
-	replyDelay time.Duration
-	isAcked    bool
+	replyDelay       time.Duration
+	isAcked, isAhead bool
 	// sentInputCount counts the relay's own transfers.
 	sentInputCount int
 	runCounts      [record.OwnerCount]int
@@ -148,7 +148,7 @@ func (p *port) submit(device string, uploadDuration time.Duration) *modelJob {
 	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes}
 	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: p.link, Tag: uint32(len(p.submitted))}
 	p.submitted = append(p.submitted, j)
-	p.jobs[j.RequestDigest], j.IsAcked = j, p.isAcked
+	p.jobs[j.RequestDigest], j.IsAcked, j.IsAhead = j, p.isAcked, p.isAhead
 	p.relay.Submit(p.now, j.Submission)
 	p.schedule(uploadDuration, func() {
 		j.hasInput = true

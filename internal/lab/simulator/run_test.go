@@ -71,7 +71,7 @@ func TestAmendmentSeeds(t *testing.T) {
 func TestPathSeeds(t *testing.T) {
 	counters := []string{
 		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "EarlyProofs", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
-		"Refusals", "RelayFailovers", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
+		"Refusals", "RelayFailovers", "RequestsSentAhead", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
 	}
 	for _, injected := range pathFaults {
 		counters = append(counters, injected.name)
