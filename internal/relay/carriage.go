@@ -113,9 +113,6 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 		Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
 		Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
 	}
-	if j.IsAhead && j.ack == nil { // The log would drop these while the request waits for its predecessor.
-		message.Hedges, message.Votes = nil, nil
-	}
 	switch {
 	case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
 		return false
@@ -129,7 +126,7 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 		logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
 		message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
 	}
-	if sent.hedgeCount, sent.voteCount = sent.hedgeCount+len(message.Hedges), sent.voteCount+len(message.Votes); sent.sentAt == 0 {
+	if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
 		sent.sentAt, isNew = r.now, true
 		if j.sentCount++; j.sentCount > 1 {
 			r.carriers.copyDebt++
@@ -253,8 +250,12 @@ func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
 	if len(answer.Ack.Record.Replicas) == 0 {
 		j.isDeferred = true // The log has ended the job at once.
 	}
-	if j.IsAhead {
-		r.sendToCarriers(j)
+	// The log has dropped any hedge or vote that came while the request waited there. An outcome that comes with the ack saves the repetition.
+	if j.IsAhead && j.flushedCount+len(j.hedges) > 0 {
+		for seat := range j.seats {
+			j.seats[seat].hedgeCount, j.seats[seat].voteCount = 0, 0
+		}
+		j.flushAt = r.now + 1
 	}
 	r.awaitOutcome(j)
 }

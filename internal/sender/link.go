@@ -14,7 +14,7 @@ import (
 // idleTimeout closes a link without jobs. It is below the relay's own timeout and that of most NAT routers, so no keepalive is needed.
 const idleTimeout = 4 * time.Minute
 
-// spareTimeout replaces it for a link that is no device's present one. It spans the pauses between a device's bursts.
+// spareTimeout replaces it for a link that devices only keep as a spare. It spans the pauses between a device's bursts.
 const spareTimeout = 30 * time.Second
 
 // moveInterval spaces the moves of one device, since a relay most often advises its busiest device.
@@ -26,7 +26,7 @@ type Link struct {
 	Value any
 	Relay record.Endpoint
 
-	isEstablished, isClosed bool
+	isEstablished, isClosed, isSpare bool
 	// devices holds those whose link or nextLink this is, with the order of their arrival.
 	devices    map[*Device]uint64
 	lastSerial uint64
@@ -246,7 +246,11 @@ func (s *Sender) scheduleIdleTimeout(l *Link) {
 		return
 	}
 	if l.awaitedSince, l.suspectedAt, l.testCount = 0, 0, 0; len(l.devices) == 0 && l.isEstablished {
-		s.timers.schedule(&l.timer, s.now+spareTimeout)
+		timeout := maxProbeInterval
+		if l.isSpare {
+			timeout = spareTimeout
+		}
+		s.timers.schedule(&l.timer, s.now+timeout)
 	} else {
 		s.timers.schedule(&l.timer, max(l.usedAt+idleTimeout, s.now+1))
 	}

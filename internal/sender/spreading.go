@@ -90,13 +90,14 @@ func (s *Sender) selectLink(d *Device) {
 	}
 	if bestIndex >= 0 {
 		best := d.spareLinks[bestIndex]
-		d.spareLinks[bestIndex] = d.link
+		d.spareLinks[bestIndex], d.link.isSpare = d.link, true
 		s.setLink(d, best)
 	}
 	isOwnQueue := slices.ContainsFunc(d.link.uploads, func(earlier *Job) bool { return earlier.device == d })
 	if isOwnQueue && wait > margin && duration < maxSpreadDelay && 1+len(d.spareLinks) < MaxDeviceLinks {
 		if relay, isFound := s.chooseRelay(append(d.listSpareRelays(), d.link.Relay)...); isFound {
-			d.spareLinks = append(d.spareLinks, s.getLink(relay))
+			added := s.getLink(relay)
+			d.spareLinks, added.isSpare = append(d.spareLinks, added), true
 		}
 	}
 }

@@ -52,6 +52,8 @@ type relayedJob struct {
 	tag                      uint32
 	buffer                   *upload.Buffer
 	hasInput, isSent, hasAck bool
+	// A job that isAhead waits for a DeviceProceed, and then for its predecessor.
+	isAhead, mayProceed bool
 }
 
 // StartRelays gives owner count further relays, which the seats list.
@@ -101,8 +103,12 @@ func (r *Relay) applyChange(change func()) {
 	blocked := map[record.DeviceID]bool{}
 	r.jobs = slices.DeleteFunc(r.jobs, func(j *relayedJob) bool {
 		device := j.Request.JobID.Device
-		blocked[device] = blocked[device] || !j.isSent && (!j.hasInput || r.faults.HoldsRequests)
-		return !j.isSent && !blocked[device] && !r.logRequest(j) || r.sendProofs(j)
+		blocked[device] = blocked[device] || !j.isSent && (!j.hasInput || !j.mayProceed || r.faults.HoldsRequests)
+		if !j.isSent && !blocked[device] && !r.logRequest(j) {
+			return true
+		}
+		blocked[device] = blocked[device] || !j.isSent
+		return r.sendProofs(j)
 	})
 }
 
@@ -117,6 +123,8 @@ func (r *Relay) logRequest(j *relayedJob) bool {
 		return true
 	case verdict.Code == intake.Refused:
 		kind = deviceprotocol.AnswerRefused
+	case verdict.Code == intake.Gap && j.isAhead:
+		return true
 	case verdict.Code == intake.Gap:
 		kind = deviceprotocol.AnswerGap
 	}
@@ -200,6 +208,10 @@ func (c relayChannel) HandleMessage(body []byte) error {
 			c.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong})
 		case relayprotocol.DeviceCancel:
 			r.jobs = slices.DeleteFunc(r.jobs, func(j *relayedJob) bool { return j.channel == c.channel && j.tag == message.Tag })
+		case relayprotocol.DeviceProceed:
+			for _, j := range r.jobs {
+				j.mayProceed = j.mayProceed || j.channel == c.channel && j.tag == message.Tag
+			}
 		default:
 			c.startJob(&message)
 		}
@@ -211,7 +223,7 @@ func (c relayChannel) startJob(message *relayprotocol.DeviceMessage) {
 	r := c.relay
 	r.RequestCount.Add(1)
 	j := &relayedJob{SignedRequest: message.Request, digest: r.consortium.Manifest.ID().Hash(&message.Request.Request), channel: c.channel, tag: message.Tag}
-	if r.faults.MoveTo != nil {
+	if j.isAhead, j.mayProceed = message.IsAhead, !message.IsAhead; r.faults.MoveTo != nil {
 		r.sendAnswer(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRelay, Relay: r.faults.MoveTo})
 	}
 	switch known := r.findJob(j.digest); {
@@ -220,7 +232,7 @@ func (c relayChannel) startJob(message *relayprotocol.DeviceMessage) {
 	case r.faults.RetryAfterMs != 0:
 		r.sendAnswer(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRefused, RetryAfterMs: r.faults.RetryAfterMs, Reason: "the workers are busy"})
 	case known != nil:
-		known.channel, known.tag, known.hasAck = j.channel, j.tag, false
+		known.channel, known.tag, known.hasAck, known.isAhead, known.mayProceed = j.channel, j.tag, false, j.isAhead, j.mayProceed
 	default:
 		j.isSent, r.jobs = message.Kind == relayprotocol.DeviceResubmit, append(r.jobs, j)
 	}
