@@ -237,7 +237,7 @@ func (s *Sender) resendAcked(j *Job, getReplacement func() *Link) {
 		return
 	}
 	s.sendRequest(j, d.link)
-	d.resends = append(d.resends, j)
+	d.resends = append(slices.DeleteFunc(d.resends, func(earlier *Job) bool { return earlier == j }), j) // An earlier link may have failed too.
 }
 
 // scheduleIdleTimeout does nothing to a link with jobs. One that no device uses closes sooner, unless it has yet to answer.
