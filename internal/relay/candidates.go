@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -62,7 +61,6 @@ func (r *Relay) selectReplicas(j *job) bool {
 		}
 	}
 	r.releaseRuns(j, func(candidate *run) bool { return !slices.Contains(accepted[:record.VoteQuorum], candidate) })
-	// A candidate that has run the job for an earlier binding votes at once.
-	j.votes = slices.DeleteFunc(j.votes, func(vote payload.Vote) bool { return j.findRun(vote.Key) == nil })
+	r.dropReleasedVotes(j) // A candidate that has run the job for an earlier binding votes at once.
 	return true
 }

@@ -273,6 +273,10 @@ func (r *Relay) releaseUnloggedRuns(j *job) {
 	r.releaseRuns(j, func(open *run) bool {
 		return open.proof == nil && (isLogged[open.Worker.Owner] || slices.Contains(proposed, open.Worker))
 	})
+	r.dropReleasedVotes(j)
+}
+
+func (r *Relay) dropReleasedVotes(j *job) {
 	isReleased := func(vote payload.Vote) bool { return j.findRun(vote.Key) == nil }
 	if slices.ContainsFunc(j.votes, isReleased) {
 		// Earlier messages share the old array.
