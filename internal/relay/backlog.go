@@ -81,7 +81,7 @@ func (r *Relay) awaitsWindow(j *job) bool {
 
 // enterWindow follows the admission of j, and its input.
 func (r *Relay) enterWindow(j *job) {
-	if b := &r.backlog; j.isAdmitted && j.inputAt != 0 && j.enteredAt == 0 && j.ack == nil {
+	if b := &r.backlog; j.isAdmitted && j.isComplete() && j.enteredAt == 0 && j.ack == nil {
 		j.enteredAt, b.window, b.windowCount = r.now, append(b.window, j), b.windowCount+1
 	}
 }

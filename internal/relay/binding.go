@@ -326,7 +326,7 @@ func (j *job) getUnbindAt() time.Duration {
 func (r *Relay) reviewBinding(j *job) {
 	device := j.getDevice()
 	blocking := r.unsent[device][:r.countUnsentBefore(device, j.Request.JobID.Sequence+1)]
-	if j.unbindAt += maxBindingAge; slices.ContainsFunc(blocking, func(next *job) bool { return next.inputAt == 0 || next.isWaiting }) {
+	if j.unbindAt += maxBindingAge; slices.ContainsFunc(blocking, func(next *job) bool { return !next.isComplete() || next.isWaiting }) {
 		r.deferBinding(j)
 	}
 }

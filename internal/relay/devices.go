@@ -124,6 +124,7 @@ func (r *Relay) dropAbandonedJobs(next *job) {
 func (r *Relay) Proceed(now time.Duration, subscriber Subscriber) {
 	if j := r.bySubscriber[subscriber]; j != nil {
 		r.now, j.mayProceed = now, true
+		r.enterWindow(j)
 		r.reviewJob(j)
 	}
 }

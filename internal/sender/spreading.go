@@ -78,6 +78,9 @@ func (s *Sender) selectLink(d *Device) {
 	if j == nil || !j.isStream() || d.link.deliveredAt == 0 || d.nextLink != nil || d.refusalCount > 0 || len(d.resends) > 0 {
 		return
 	}
+	if oldest := d.unacked[0]; oldest.IsDelivered() && s.now-oldest.deliveredAt > maxSpreadDelay {
+		return // Behind a late ack, requests that are ahead would expire in the log.
+	}
 	d.spareLinks = slices.DeleteFunc(d.spareLinks, func(l *Link) bool { return l.isClosed || l.Relay == d.link.Relay })
 	margin, usualLag := switchMargin+switchRoundTrips*s.roundTrip.base, d.link.lag
 	wait, duration := s.estimateUpload(d.link, j, usualLag)
