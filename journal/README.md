@@ -14,6 +14,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [fallback](fallback.md) | What the seats no longer do for a job, the budget of a job without a relay, and how a seat confirms and steers its relays' jobs. |
 | [relays](relays.md) | Taking the owner's seat off a job's path. |
 | [relay-hedging](relay-hedging.md) | Hedges, delays and refusals at the relay; a seventh of the port and the hard cases on that path. |
+| [busy-device](busy-device.md) | One device over several relays, and the requests that wait in the log for their predecessors. |
 | [device-to-relay](device-to-relay.md) | Flow control without an estimate of the uplink, and telling a stopped relay from a slow link. |
 | [epochs](epochs.md) | Changing keys, members and rules while the log runs. |
 | [upgrade](upgrade.md) | Changing the rules without a second signature for any height. |

@@ -111,7 +111,10 @@ func (s *Sender) setLink(d *Device, l *Link) {
 // HandleMove follows the advice of the relay of j to send that job's device to relay.
 func (s *Sender) HandleMove(now time.Duration, j *Job, relay record.Endpoint) {
 	d := j.device
-	d.spareLinks = slices.DeleteFunc(d.spareLinks, func(spare *Link) bool { return spare == j.link })
+	if j.link != nil { // Its uploads may be fast although it passes them on slowly.
+		d.slowRelays = append(d.slowRelays[max(len(d.slowRelays)+1-MaxDeviceLinks, 0):], slowRelay{j.link.Relay, now + avoidanceTimeout})
+		d.spareLinks = slices.DeleteFunc(d.spareLinks, func(spare *Link) bool { return spare == j.link })
+	}
 	if d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
 		s.now, d.nextMoveAt = now, now+moveInterval
 		s.startMove(d, relay)

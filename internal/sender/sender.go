@@ -50,6 +50,7 @@ type Device struct {
 	link, nextLink *Link
 	// spareLinks may replace link for any input. They may be closed.
 	spareLinks []*Link
+	slowRelays []slowRelay
 	nextMoveAt time.Duration
 	// advancedAt is the time of the last ack.
 	advancedAt time.Duration

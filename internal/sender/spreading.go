@@ -27,6 +27,12 @@ const (
 	lagValidity = 2 * time.Second
 )
 
+// slowRelay has advised the device to move, and gets no spare link before avoidedUntil.
+type slowRelay struct {
+	record.Endpoint
+	avoidedUntil time.Duration
+}
+
 // uploadQueue is what a Link knows about its speed.
 type uploadQueue struct {
 	// uploads holds the streams that the relay has yet to confirm, oldest first.
@@ -98,10 +104,20 @@ func (s *Sender) selectLink(d *Device) {
 	}
 	isOwnQueue := slices.ContainsFunc(d.link.uploads, func(earlier *Job) bool { return earlier.device == d })
 	if isOwnQueue && wait > margin && duration < maxSpreadDelay && 1+len(d.spareLinks) < MaxDeviceLinks {
-		if relay, isFound := s.chooseRelay(append(d.listSpareRelays(), d.link.Relay)...); isFound {
-			added := s.getLink(relay)
-			d.spareLinks, added.isSpare = append(d.spareLinks, added), true
+		s.addSpareLink(d)
+	}
+}
+
+func (s *Sender) addSpareLink(d *Device) {
+	excluded := append(d.listSpareRelays(), d.link.Relay)
+	for _, slow := range d.slowRelays {
+		if s.now < slow.avoidedUntil {
+			excluded = append(excluded, slow.Endpoint)
 		}
+	}
+	if relay, isFound := s.chooseRelay(excluded...); isFound {
+		added := s.getLink(relay)
+		d.spareLinks, added.isSpare = append(d.spareLinks, added), true
 	}
 }
 
