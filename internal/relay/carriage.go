@@ -27,11 +27,8 @@ type carriage struct {
 	isSent bool
 	// submission is nil if the job had its ack before it came here.
 	submission *payload.Submission
-	expiryMs   uint64
 	seats      [record.OwnerCount]subscription
-	// sentCount counts the carriers that the job has had.
-	sentCount int
-	probe     probe
+	probe      probe
 
 	ack   *deviceprotocol.Answer
 	ackAt time.Duration
@@ -55,18 +52,18 @@ type logPosition struct {
 // subscription is what one seat has got of a job.
 type subscription struct {
 	// sentAt is 0 unless the seat carries the job.
-	sentAt                time.Duration
+	sentAt, votesSentAt   time.Duration
 	hedgeCount, voteCount int
 	hasDenied             bool
 	// hasAcked keeps a seat from repeating an old ack, which would count as a slow delivery.
 	hasAcked bool
-	// isTest marks the copy of testCarriers.
-	isTest bool
+	// isForOutcome marks a challenge that began after the ack.
+	isChallenge, isForOutcome bool
 }
 
 func (r *Relay) startCarriage(j *job) {
 	self := r.Directory.GetSelf()
-	logTimeMs, hasLogTime := r.carriers.estimateLogTimeMs(r.now)
+	_, hasLogTime := r.carriers.estimateLogTimeMs(r.now)
 	if self == nil || !hasLogTime {
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the relay is not connected to the seats"))
 		return
@@ -77,12 +74,13 @@ func (r *Relay) startCarriage(j *job) {
 			HeadStartMs: uint16(min(r.carriers.proofDelay.mean, batchLifetime).Milliseconds()),
 		}
 	}
-	j.isSent, j.expiryMs, j.expiresAt = true, logTimeMs+uint64(batchLifetime.Milliseconds()), r.now+batchLifetime
+	j.isSent, j.expiresAt = true, r.now+batchLifetime
 	r.carriers.unacked = append(r.carriers.unacked, j)
 	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
-	r.reviewCarriers()
+	r.returnToOwnSeat()
+	r.sendToCarrier(j)
 	r.awaitProof(j)
-	r.sendToCarriers(j)
+	r.reviewCarrier(j)
 	r.startProbe(j)
 	r.updateTimer(j)
 }
@@ -99,22 +97,16 @@ func (j *job) newWatch() *relayprotocol.Watch {
 	return watch
 }
 
-// sendToCarriers gives each active seat what it lacks of j, and reports whether one did not carry j yet.
-func (r *Relay) sendToCarriers(j *job) (hasNewSeat bool) {
-	for seat := range r.carriers.iterateActive {
-		hasNewSeat = r.sendToSeat(j, seat) || hasNewSeat
-	}
-	return hasNewSeat
-}
-
+// sendToSeat gives each copy a new expiry, since the oldest would otherwise end a whole batch.
 func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 	sent := &j.seats[seat]
+	logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
 	message := SendToSeat{
-		Seat: seat, Tag: j.getTag(), ExpiryMs: j.expiryMs,
+		Seat: seat, Tag: j.getTag(), Relay: r.Directory.lastID, ExpiryMs: logTimeMs + uint64(batchLifetime.Milliseconds()),
 		Hedges: j.hedges[sent.hedgeCount:len(j.hedges):len(j.hedges)], Votes: j.votes[sent.voteCount:j.flushedCount:j.flushedCount],
 	}
 	switch {
-	case sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
+	case !r.carriers.seats[seat].isConnected || sent.hasDenied || sent.sentAt != 0 && len(message.Votes)+len(message.Hedges) == 0:
 		return false
 	case sent.sentAt != 0:
 	case j.ack == nil && !j.IsAcked:
@@ -122,24 +114,16 @@ func (r *Relay) sendToSeat(j *job, seat record.Owner) (isNew bool) {
 	default:
 		message.Watch = j.newWatch()
 	}
-	if message.Submission == nil {
-		logTimeMs, _ := r.carriers.estimateLogTimeMs(r.now)
-		message.ExpiryMs = logTimeMs + uint64(batchLifetime.Milliseconds())
-	}
-	if sent.hedgeCount, sent.voteCount = len(j.hedges), j.flushedCount; sent.sentAt == 0 {
+	if sent.hedgeCount, sent.voteCount, sent.votesSentAt = len(j.hedges), j.flushedCount, r.now; sent.sentAt == 0 {
 		sent.sentAt, isNew = r.now, true
-		if j.sentCount++; j.sentCount > 1 {
-			r.carriers.copyDebt++
-		}
 	}
-	message.Relay = r.Directory.lastID
 	r.emit(message)
 	return isNew
 }
 
 func (r *Relay) closeCarriage(j *job) {
 	r.finishProbe(j)
-	r.carriers.findOldestUnacked() // It trims the queue.
+	r.carriers.unacked.findOldest((*job).awaitsAck) // It trims the queue.
 	for seat := range record.Owner(record.OwnerCount) {
 		if j.seats[seat].sentAt != 0 {
 			r.emit(SendToSeat{Seat: seat, Tag: j.getTag(), IsCanceled: true})
@@ -160,7 +144,7 @@ func (r *Relay) flushEntries(j *job) {
 	if j.flushedCount, j.flushAt = len(j.votes), 0; !j.isSent {
 		return
 	}
-	if r.sendToCarriers(j); j.ack != nil {
+	if r.sendToCarrier(j); j.ack != nil {
 		r.awaitOutcome(j)
 	}
 }
@@ -190,10 +174,9 @@ func (j *job) hasLargeOutput() bool {
 }
 
 func (r *Relay) handleProofTimeout(j *job) {
-	if !r.sendToCarriers(j) {
+	if !r.sendToCarrier(j) {
 		j.timeoutCount++
-		r.replaceLateCarriers()
-		r.testCarriers()
+		r.challengeLateCarrier(j)
 	}
 	r.awaitProof(j)
 }
@@ -205,7 +188,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	if j == nil || j.seats[seat].sentAt == 0 && !j.probe.isAt(seat) {
 		return
 	}
-	sent := j.seats[seat]
+	earlier, sent := j.seats, j.seats[seat]
 	if answer.Kind.IsFinal() && sent.sentAt != 0 {
 		j.seats[seat] = subscription{hasDenied: true}
 	}
@@ -216,17 +199,19 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 			r.carriers.recordDelivery(seat, sent.sentAt, now)
 		}
 		if j.ack == nil {
-			if r.handleAck(j, new(*answer)); sent.isTest && answer.Ack.Record.EntrySeat == seat {
-				r.switchCarrier(seat)
-			}
+			r.handleAck(j, new(*answer))
+			r.promoteChallenger(answer.Ack.Record.EntrySeat, &earlier[answer.Ack.Record.EntrySeat])
 		}
 		r.recordProbeAck(j, seat)
 	case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:
 		r.handleExtension(j, new(*answer))
 	case answer.Kind == deviceprotocol.AnswerOutcome && j.ack != nil:
-		r.carriers.provenAt = now
 		r.answerDevice(j, *answer)
 		r.endJob(j)
+		// No outcome names the seat that has carried its votes.
+		if index := slices.IndexFunc(earlier[:], func(other subscription) bool { return other.isForOutcome }); index >= 0 {
+			r.promoteChallenger(record.Owner(index), &earlier[index])
+		}
 	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)
 	}
@@ -311,9 +296,8 @@ func (r *Relay) handleDenial(j *job, seat record.Owner, answer *deviceprotocol.A
 		r.denyJob(j, *answer)
 	case denialCount >= record.VoteQuorum:
 		r.denyJob(j, convertRivalDenial(answer))
-	case !isCarried && !r.sendToCarriers(j):
-		r.replaceCarriers()
-		r.sendToCarriers(j)
+	case !isCarried && !r.sendToCarrier(j):
+		r.challengeWithJob(j, record.MaxFaultyOwners, true)
 	}
 }
 

@@ -75,7 +75,7 @@ func TestRelayReturnsToItsOwnSeat(t *testing.T) {
 		p.schedule(time.Second, func() { p.seats[0].isSilent = false })
 		p.submitSteadily(5 * jobCount)
 		require.Len(t, p.runUntilIdle(), 5*jobCount)
-		require.True(t, p.relay.carriers.seats[0].isActive)
+		require.Zero(t, p.relay.carriers.current)
 		require.Greater(t, p.seats[0].submissionCount, 4*jobCount)
 	})
 }
@@ -309,7 +309,7 @@ func TestRivalCarrierCannotRaiseItsDelayStepByStep(t *testing.T) {
 		for step := range 200 {
 			p.schedule(time.Duration(step)*100*time.Millisecond, func() {
 				for _, seat := range []record.Owner{1, 2} {
-					if model := &p.seats[seat]; p.relay.carriers.seats[seat].isActive {
+					if model := &p.seats[seat]; p.relay.carriers.current == seat {
 						model.extraDelay += time.Millisecond / 2
 					} else {
 						model.extraDelay = 0
@@ -448,14 +448,13 @@ func TestDistantFleetGetsEveryJob(t *testing.T) {
 	})
 }
 
-// Each seat that becomes the carrier stops soon afterwards, while the earlier ones recover. That exceeds the budget for races.
-func TestCarrierCannotWaitOutTheBudgetForRaces(t *testing.T) {
+// Each seat that becomes the carrier stops soon afterwards, while the earlier ones recover.
+func TestRelayLeavesEachOfManyCarriersThatStop(t *testing.T) {
 	forEachSeed(t, func(p *port) {
 		for step := range 12 {
 			p.schedule(time.Duration(step+1)*300*time.Millisecond, func() {
-				p.relay.carriers.copyDebt, p.relay.carriers.earlierCopyDebt = 100, 100
 				for index := range p.seats {
-					p.seats[index].extraDelay, p.seats[index].isSilent = 0, p.relay.carriers.seats[index].isActive
+					p.seats[index].extraDelay, p.seats[index].isSilent = 0, int(p.relay.carriers.current) == index
 				}
 			})
 		}

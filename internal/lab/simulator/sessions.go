@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
@@ -66,12 +67,12 @@ func (t *seat) startCarrier() {
 		config.Interceptor = lyingCarrier{t}
 	}
 	t.carrier = carrier.New(config)
-	t.schedule(carrier.ClockInterval, t.sendClocks)
+	t.schedule(relay.ClockInterval, t.sendClocks)
 }
 
 func (t *seat) sendClocks() {
 	t.carrier.SendClock()
-	t.schedule(carrier.ClockInterval, t.sendClocks)
+	t.schedule(relay.ClockInterval, t.sendClocks)
 }
 
 // publishToRelays follows each commit.

@@ -33,9 +33,7 @@ import (
 const (
 	// maxQueuedBytes holds the keys of all devices of an owner.
 	maxQueuedBytes = 64 << 20
-	// ClockInterval bounds how long a relay relies on one reading of this seat's clock.
-	ClockInterval = 10 * time.Second
-	// A reading is also replaced once it is off by maxClockDrift, as after an outage or while this seat catches up.
+	// A reading of the clock is replaced before relay.ClockInterval once it is off by maxClockDrift, as after an outage or while this seat catches up.
 	maxClockDrift = 500 * time.Millisecond
 )
 

@@ -22,7 +22,7 @@ const DirectoryInterval = 250 * time.Millisecond
 
 // Run sends the changes that commits cause, until ctx ends.
 func (c *Carrier) Run(ctx context.Context) {
-	clockTicker := time.NewTicker(ClockInterval)
+	clockTicker := time.NewTicker(relay.ClockInterval)
 	defer clockTicker.Stop()
 	for {
 		select {
@@ -37,7 +37,7 @@ func (c *Carrier) Run(ctx context.Context) {
 	}
 }
 
-// SendClock is due every ClockInterval.
+// SendClock is due every relay.ClockInterval.
 func (c *Carrier) SendClock() {
 	c.readState(func(state *scheduler.Scheduler) { c.sendClockLocked(state, 0) })
 }
