@@ -46,17 +46,19 @@ func (w *window) fill(owner *OwnerView, job *Job, position int, isForRelay bool)
 		if !worker.isUsable(job.DeviceOwner) || isForRelay && worker.Unreachable {
 			continue
 		}
-		linkDelayMs, slotDelayMs := worker.estimateDelayMs(job), 0.0
+		linkDelayMs := worker.estimateDelayMs(job)
+		delayMs := linkDelayMs
 		if worker.RunCount >= worker.Slots {
-			slotDelayMs = fullWorkerDelayMs
+			delayMs += fullWorkerDelayMs
 		}
-		if w.indexes, w.delaysMs = append(w.indexes, index), append(w.delaysMs, linkDelayMs); linkDelayMs+slotDelayMs < lowestMs {
-			lowestMs, w.linkDelayMs = linkDelayMs+slotDelayMs, linkDelayMs
+		if w.indexes, w.delaysMs = append(w.indexes, index), append(w.delaysMs, delayMs); delayMs < lowestMs {
+			lowestMs, w.linkDelayMs = delayMs, linkDelayMs
 		}
 	}
 	kept := w.indexes[:0]
 	for rank, index := range w.indexes {
-		if w.delaysMs[rank] <= delayFactor*w.linkDelayMs+delayToleranceMs {
+		// Without measurements, only the balancer's weights tell the workers apart.
+		if owner.Workers[index].LinkBytesPerSecond == 0 || w.delaysMs[rank] <= lowestMs+(delayFactor-1)*w.linkDelayMs+delayToleranceMs {
 			kept = append(kept, index)
 		}
 	}

@@ -1,13 +1,11 @@
 package placement_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/placement"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 const gigabit = 125_000_000
@@ -53,53 +51,34 @@ func TestLoadAwareAvoidsLoadedAndSlowLinks(t *testing.T) {
 	}
 }
 
-func TestDeviceKeepsItsHomeUnlessAMoveGains(t *testing.T) {
+func TestDeviceKeepsItsHomeWhileThatCanRelay(t *testing.T) {
 	const homeIndex = 3
 	for name, test := range map[string]struct {
-		edit                       func(home *placement.WorkerView)
-		roundTripMs                uint16
-		minMoveCount, maxMoveCount int
+		edit   func(home *placement.WorkerView)
+		isKept bool
 	}{
-		"short queue":                {func(home *placement.WorkerView) { home.BytesInFlight = 1_000_000 }, 1, 0, 0},
-		"long queue":                 {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, 1, 300, 300},
-		"long queue, distant device": {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, 100, 1, 10},
-		"full slots, distant device": {func(home *placement.WorkerView) { home.RunCount = slots }, 100, 0, 2},
-		"no free slot":               {func(home *placement.WorkerView) { home.RunCount = slots }, 1, 5, 40},
-		"down":                       {func(home *placement.WorkerView) { home.Slots = 0 }, 2000, 300, 300},
-		"unreachable":                {func(home *placement.WorkerView) { home.Unreachable = true }, 2000, 300, 300},
+		"long queue":   {func(home *placement.WorkerView) { home.BytesInFlight = 8_000_000 }, true},
+		"no free slot": {func(home *placement.WorkerView) { home.RunCount = slots }, true},
+		"down":         {func(home *placement.WorkerView) { home.Slots = 0 }, false},
+		"unreachable":  {func(home *placement.WorkerView) { home.Unreachable = true }, false},
 	} {
-		uplink := placement.Uplink{HasHome: true, HomeIndex: homeIndex, RoundTripMs: test.roundTripMs}
-		proposals := proposeWithUplink(t, uplink, func(view *placement.View) { test.edit(&view.Owners[0].Workers[homeIndex]) })
-		moveCount := len(slices.DeleteFunc(proposals, func(proposal placement.Proposal) bool { return proposal.RelayIndex == homeIndex }))
-		require.True(t, test.minMoveCount <= moveCount && moveCount <= test.maxMoveCount, "%s: %d moves", name, moveCount)
-	}
-}
-
-func TestOnlyAFastDeviceBypassesFullRelays(t *testing.T) {
-	for _, isFast := range []bool{false, true} {
-		for _, proposal := range proposeWithUplink(t, placement.Uplink{IsFast: isFast}, func(view *placement.View) {
-			for index := range workerCount {
-				view.Owners[0].Workers[index].BytesInFlight = gigabit / 2
-			}
-		}) {
-			require.Equal(t, isFast, proposal.RelayIndex == placement.NoRelay)
-			require.Equal(t, isFast, proposal.Replicas[0].Owner != 0)
+		for _, proposal := range proposeWithUplink(t, placement.Uplink{HasHome: true, HomeIndex: homeIndex}, func(view *placement.View) { test.edit(&view.Owners[0].Workers[homeIndex]) }) {
+			require.Equal(t, test.isKept, proposal.RelayIndex == homeIndex, name)
 		}
 	}
 }
 
-func TestLoadAwareSparesTheOwnerWhoseRelaysTakeMostUploads(t *testing.T) {
-	var replicaCounts [record.OwnerCount]int
+func TestFullWorkerLosesAgainstASlowerOneWithFreeSlots(t *testing.T) {
 	for _, proposal := range proposeWithUplink(t, placement.Uplink{}, func(view *placement.View) {
-		for owner := range view.Owners {
-			view.Owners[owner].RelayBytesPerSecond = gigabit
+		for _, owner := range view.Owners {
+			for index := range owner.Workers {
+				owner.Workers[index].RunCount, owner.Workers[index].DelayMicroseconds = slots*3/4, 20_000
+			}
+			owner.Workers[0].RunCount, owner.Workers[0].DelayMicroseconds = slots, 0
 		}
-		view.Owners[3].RelayBytesPerSecond = 4 * gigabit
 	}) {
 		for _, replica := range proposal.Replicas {
-			replicaCounts[replica.Owner]++
+			require.NotZero(t, replica.Index)
 		}
 	}
-	require.Zero(t, replicaCounts[3])
-	require.Equal(t, 300, replicaCounts[0], "the own replica is the relay, and adds no transfer")
 }

@@ -21,8 +21,6 @@ const (
 
 	// rankPerDelayMs weighs the delay of an owner's best link against its utilization.
 	rankPerDelayMs = fullUtilization / 128
-	// relayLoadRank is added for an owner whose own devices' uploads alone load its links as much as the fleet's mean link is loaded.
-	relayLoadRank = fullUtilization / 4
 
 	unusable = math.MaxInt64
 )
@@ -48,10 +46,9 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, pr
 	relayIndex, hasRelay := p.chooseRelay(random, own, job)
 	ranks := p.rankOwners(random, view, job.DeviceOwner)
 	preferFastOwners(view, job.CostMs, &ranks)
-	rankRelayLoads(view, job, &ranks)
-	directMs := p.rankLinks(random, view, job, relayIndex, &ranks)
-	if proposal.RelayIndex = uint16(relayIndex); !hasRelay || isRelayTooSlow(&own.Workers[relayIndex], job, directMs) {
-		hasRelay, proposal.RelayIndex = false, NoRelay
+	p.rankLinks(random, view, job, relayIndex, &ranks)
+	if proposal.RelayIndex = uint16(relayIndex); !hasRelay {
+		proposal.RelayIndex = NoRelay
 	}
 	// A replica of the device's owner is the relay, so a home without a free slot only relays.
 	if !hasRelay || job.Uplink.HasHome && !canRunAtRelay(own, &own.Workers[relayIndex], job) {
@@ -75,8 +72,8 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, pr
 }
 
 // rankLinks fills each owner's window near a position that the relay determines, so that a relay keeps few
-// partners and warm connections. It adds the other owners' link delays to ranks, and returns the third lowest.
-func (p *loadAwarePolicy) rankLinks(random *rand.Rand, view *View, job *Job, relayIndex int, ranks *[record.OwnerCount]int64) (directMs float64) {
+// partners and warm connections. It adds the other owners' link delays to ranks.
+func (p *loadAwarePolicy) rankLinks(random *rand.Rand, view *View, job *Job, relayIndex int, ranks *[record.OwnerCount]int64) {
 	var delaysMs [record.OwnerCount]float64
 	for index := range record.Owner(record.OwnerCount) {
 		if delaysMs[index] = math.Inf(1); ranks[index] == unusable {
@@ -92,24 +89,6 @@ func (p *loadAwarePolicy) rankLinks(random *rand.Rand, view *View, job *Job, rel
 	for index, delayMs := range delaysMs {
 		if !math.IsInf(delayMs, 1) {
 			ranks[index] += int64((delayMs - lowestMs) * rankPerDelayMs)
-		}
-	}
-	slices.Sort(delaysMs[:])
-	return delaysMs[record.VoteQuorum-1]
-}
-
-// rankRelayLoads moves the replicas of other owners' jobs away from the owners whose links carry the most uploads.
-// Link delays show that load only once it queues, and each seat has few samples of them.
-func rankRelayLoads(view *View, job *Job, ranks *[record.OwnerCount]int64) {
-	var totalBytes, totalSlots float64
-	for index := range view.Owners {
-		totalBytes += float64(view.Owners[index].RelayBytesPerSecond)
-		totalSlots += float64(view.Owners[index].Slots)
-	}
-	for index := range record.Owner(record.OwnerCount) {
-		if owner := &view.Owners[index]; index != job.DeviceOwner && ranks[index] != unusable && owner.RelayBytesPerSecond > 0 {
-			meanBytes := record.VoteQuorum * totalBytes * float64(owner.Slots) / totalSlots
-			ranks[index] += int64(relayLoadRank * min(float64(owner.RelayBytesPerSecond)/meanBytes, 1))
 		}
 	}
 }

@@ -37,13 +37,11 @@ type Job struct {
 
 // Uplink is what a device says about its way to the workers.
 type Uplink struct {
-	// HomeIndex, if HasHome, is the worker of the device's owner to which it is already uploading. Any other
-	// relay costs the device a further upload, and becomes its home.
+	// HomeIndex, if HasHome, is the worker of the device's owner to which it is already uploading. The built-in policies ignore the other fields.
 	HasHome     bool   `json:"has_home"`
 	HomeIndex   uint16 `json:"home_index"`
 	RoundTripMs uint16 `json:"round_trip_ms"`
-	// IsFast is whether the device could soon upload the input to every replica itself.
-	IsFast bool `json:"is_fast"`
+	IsFast      bool   `json:"is_fast"`
 }
 
 // Code lists the fields.
@@ -97,7 +95,7 @@ type OwnerView struct {
 	RunCount uint32 `json:"run_count"`
 	// SlowdownPercent is the mean run time of the owner's workers as a percentage of the cost, and at least 100.
 	SlowdownPercent uint32 `json:"slowdown_percent"`
-	// RelayBytesPerSecond is the recent rate of the inputs above 32 KiB that the log has assigned to this owner's relays.
+	// RelayBytesPerSecond is always 0.
 	RelayBytesPerSecond uint64 `json:"relay_bytes_per_s"`
 	// Suspects marks the worker owners that this owner's jobs should avoid.
 	Suspects [record.OwnerCount]bool `json:"suspects"`

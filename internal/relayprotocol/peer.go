@@ -20,6 +20,8 @@ const (
 	// PeerReply answers PeerOffer.
 	PeerReply
 	PeerVote
+	// PeerReceipt tells whether the input that another replica has forwarded was the request's.
+	PeerReceipt
 	// PeerProofRequest comes from a replica whose own seat has not confirmed the run.
 	PeerProofRequest
 )
@@ -56,7 +58,7 @@ type PeerMessage struct {
 	// PeerProof has either Ack or Extension.
 	Ack       *record.Ack
 	Extension *record.Proven[*record.Extension]
-	// These belong to PeerReply. RunCount counts the runs that the offered one could not preempt, and WaitMs is its expected wait.
+	// These belong to PeerReply, and HasInput also to PeerReceipt. RunCount counts the runs that the offered one could not preempt, and WaitMs is its expected wait.
 	Verdict          Verdict
 	RunCount, WaitMs uint32
 	HasInput         bool
@@ -100,6 +102,8 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 		c.Uint32(&m.WaitMs)
 		c.Bool(&m.HasInput)
 		c.Uint32(&m.LinkWaitUs)
+	case PeerReceipt:
+		c.Bool(&m.HasInput)
 	case PeerVote:
 		codec.Pointer(c, "vote", &m.Vote, (*payload.Vote).Code)
 	}

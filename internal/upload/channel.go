@@ -24,7 +24,7 @@ const (
 )
 
 // Channel is a relay's end of a DeviceChannel. It carries messages and inputs of any size in the order of the calls,
-// and has credit from its start, so that a request and its input leave in one flight.
+// so that a request and its input leave in one flight.
 type Channel struct {
 	session *session
 	handler ChannelHandler
@@ -43,7 +43,7 @@ func (p *pool) serveChannel(conn *transport.Conn, accept func(*Channel) ChannelH
 	conn.DisableTCPKeepalive()
 	p.mutex.Lock()
 	s := p.addSessionLocked(route{}, acceptedIdleTimeout)
-	s.lease, s.channel, s.hasGrantedCredit = conn.GetLease(), &Channel{session: s}, true
+	s.lease, s.channel = conn.GetLease(), &Channel{session: s}
 	p.mutex.Unlock()
 	if s.attachConn(conn) {
 		s.channel.handler = accept(s.channel)

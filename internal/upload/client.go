@@ -49,7 +49,7 @@ type Request struct {
 	Consortium record.ConsortiumID
 	// NoForward stops a relay from forwarding, for a device that uploads to every replica itself.
 	NoForward bool
-	// Mode should be StartOnCredit unless the worker may already hold the input.
+	// Mode is StartOnAccept or StartAtOffset.
 	Mode StartMode
 	// Progress, if not nil, gets the number of bytes that the worker has received. It must not block.
 	Progress func(receivedBytes int)

@@ -65,8 +65,6 @@ func (r *receiver) HandleInput(offer *upload.Offer, err error) {
 
 func (*receiver) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
 
-func (*receiver) HandleReceipt(record.Digest, record.PublicKey, bool) {}
-
 func (r *receiver) newRequest(inputBytes int) upload.Request {
 	input := workertest.GenerateInput(inputBytes)
 	return upload.Request{Worker: r.Endpoint, RequestDigest: sha256.Sum256(input), Input: input}

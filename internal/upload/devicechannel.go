@@ -111,7 +111,7 @@ func (c *DeviceChannel) AddInput(id uint32, requestDigest record.Digest, input [
 		c.inlineIDs = append(c.inlineIDs, id)
 		return
 	}
-	message := streamMessage{offerMessage: offerMessage{inputHeader: header, inputBytes: uint32(len(input))}, mode: StartOnCredit}
+	message := streamMessage{offerMessage: offerMessage{inputHeader: header, inputBytes: uint32(len(input))}, mode: StartAtOnce}
 	if isResumed {
 		message.mode = StartAtOffset
 	}

@@ -20,8 +20,6 @@ type Handler interface {
 	HandleInput(offer *Offer, err error)
 	// HandlePull starts a push to the worker with peerKey, or returns ErrUnknownJob or ErrNoInput.
 	HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error
-	// HandleReceipt takes what the worker with peerKey passed to Node.SendReceipt.
-	HandleReceipt(requestDigest record.Digest, peerKey record.PublicKey, isVerified bool)
 }
 
 // NodeOptions configures a Node.
@@ -123,11 +121,6 @@ func (n *Node) StartPush(push Push, done func(error)) *Transfer {
 	transfer := &Transfer{buffer: input, inputBytes: len(input.data), done: done}
 	s.startStream(transfer, streamMessage{offerMessage{inputHeader: header}, push.Mode, push.ForwardTo})
 	return transfer
-}
-
-// SendReceipt tells relay whether the input that another replica forwarded was the request's. It may be lost.
-func (n *Node) SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool) {
-	n.pool.getSession(relay, false).sendUntracked(kindReceipt, encodeMessage(&receiptMessage{requestDigest, isVerified}))
 }
 
 // Pull asks holder to push an input. done gets nil if the holder has begun to, as by Client.Start.

@@ -13,7 +13,7 @@ import (
 const (
 	// receiveChunkBytes is the unit in which a streamed input is hashed, passed on and reported.
 	receiveChunkBytes = 64 << 10
-	// slowChunkBytes, one TLS record, replaces it at first and after a chunk that took slowChunkDuration.
+	// slowChunkBytes, one TLS record, replaces it at the start of a device's upload, and after a chunk that took slowChunkDuration.
 	slowChunkBytes    = 16 << 10
 	slowChunkDuration = 50 * time.Millisecond
 )
@@ -25,15 +25,16 @@ type Offer struct {
 	PeerKey record.PublicKey
 	// ConnectionKey tells a Node's connections apart. It is comparable.
 	ConnectionKey any
-	// Channel is nil unless the offer came on one. Its sender then has credit without having earned it.
+	// Channel is nil unless the offer came on one.
 	Channel *Channel
 	// Lease is that of the connection, for the Handler to authenticate.
 	Lease      *transport.Lease
 	InputBytes int
 	NoForward  bool
-	// Mode is StartOnCredit if data follows at once. HandleOffer must then call Accept or Prefetch
-	// before it returns, or the transfer ends with ErrNoRoom.
+	// Mode is StartAtOnce if data follows. HandleOffer must then call Accept or Finish before it returns.
 	Mode StartMode
+	// CanResume is whether the sender knows StartAtOffset.
+	CanResume bool
 	// ForwardTo lists the replicas to which the sender asks this worker to forward the input.
 	ForwardTo []record.WorkerID
 	// Authorization is the device's signature over an Authorization, or zero.
@@ -44,13 +45,11 @@ type Offer struct {
 	// InputDigest is the SHA-256 of the received bytes, once all have arrived.
 	InputDigest record.Digest
 
-	responder  responder
-	id         transferID
-	target     *Buffer // Set by Accept or Prefetch. Guarded by the responder's lock, like isAccepted.
-	isAccepted bool
-	stream     *session  // Nil unless the offer came as kindStream.
-	hash       hash.Hash // Owned by the receiving goroutine, like fast.
-	fast       bool      // Whether the last chunk took less than slowChunkDuration.
+	responder responder
+	id        transferID
+	target    *Buffer   // Set by Accept. Guarded by the responder's lock.
+	hash      hash.Hash // Owned by the receiving goroutine, like isSlow.
+	isSlow    bool      // Whether the last chunk took slowChunkDuration.
 }
 
 // responder is the connection that an Offer came from.
@@ -59,40 +58,10 @@ type responder interface {
 	finishOffer(offer *Offer, err error)
 }
 
-// Accept lets the sender stream into target, a Buffer for InputBytes that is empty, or the one that Prefetch
-// got. With StartAtOffset it may hold any proper prefix. The caller keeps its reference until Finish or
+// Accept lets the sender stream into target, a Buffer for InputBytes that is empty.
+// With StartAtOffset it may hold any proper prefix. The caller keeps its reference until Finish or
 // Handler.HandleInput. False means that the sender is gone.
 func (o *Offer) Accept(target *Buffer) bool { return o.responder.acceptOffer(o, target) }
-
-// Prefetch is Accept for a StartOnCredit offer, except that the transfer keeps its part of the sender's credit.
-func (o *Offer) Prefetch(target *Buffer) bool {
-	o.stream.mutex.Lock()
-	defer o.stream.mutex.Unlock()
-	return o.stream.setTargetLocked(o, target)
-}
-
-// GrantCredit gives the offer's connection CreditBytes at the expense of owner, if its sender can use credit.
-func (o *Offer) GrantCredit(owner record.Owner) {
-	if s := o.stream; s != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if !s.hasGrantedCredit {
-			s.sendControlLocked(kindCredit, encodeMessage(new(creditMessage(CreditBytes))))
-		}
-		s.hasGrantedCredit, s.creditOwner = true, owner
-	}
-}
-
-// GetCreditOwner returns the argument of the connection's last GrantCredit. Mode must be StartOnCredit.
-func (o *Offer) GetCreditOwner() record.Owner {
-	o.stream.mutex.Lock()
-	defer o.stream.mutex.Unlock()
-	return o.stream.creditOwner
-}
-
-// IsDeviceStream reports whether the offer is a stream frame of a sender without a TLS key. The SDK sends
-// those, and turns to other workers if one fails.
-func (o *Offer) IsDeviceStream() bool { return o.stream != nil && o.PeerKey == (record.PublicKey{}) }
 
 // Finish ends the transfer at any stage. err is nil if the worker holds the input, and otherwise
 // ErrUnknownJob, ErrNoRoom, ErrMismatch or ErrSuperseded.
@@ -109,14 +78,14 @@ func (o *Offer) setInline(buffer *Buffer) {
 // receiveChunk appends at most maxBytes to the target, which readFull fills. The caller has a reference to it.
 func (o *Offer) receiveChunk(maxBytes int, readFull func([]byte) error) error {
 	target := o.target
-	if !o.fast {
+	if o.isSlow || o.hash == nil && o.PeerKey == (record.PublicKey{}) {
 		maxBytes = min(maxBytes, slowChunkBytes)
 	}
 	chunk, start := target.getUnfilled(min(maxBytes, receiveChunkBytes)), time.Now()
 	if err := readFull(chunk); err != nil {
 		return err
 	}
-	o.fast = time.Since(start) < slowChunkDuration
+	o.isSlow = time.Since(start) >= slowChunkDuration
 	if o.hash == nil {
 		o.hash = sha256.New()
 		o.hash.Write(target.GetBytes()) // A resumed transfer starts with a prefix.

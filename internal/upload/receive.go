@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/transport"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // maxControlBytes bounds the frames without input bytes, of which a streamMessage is the largest.
@@ -110,9 +111,7 @@ func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
 	case kindOffer, kindStream:
 		return r.handleOffer(kind, body)
 	case kindCredit:
-		return r.handleCredit(body)
-	case kindReceipt:
-		return r.handleReceipt(body)
+		return nil
 	case kindSelect:
 		return codec.Decode(body, &r.selected)
 	case kindCancel:
@@ -132,16 +131,16 @@ func (r *receiver) receiveControl(kind uint8, bodyBytes int) error {
 
 func (r *receiver) handleOffer(kind uint8, body []byte) error {
 	var message streamMessage
-	layout, stream := codec.Value(&message), r.session
+	layout := codec.Value(&message)
 	if kind == kindOffer {
-		layout, stream = &message.offerMessage, nil
+		layout = &message.offerMessage
 	}
 	if err := codec.Decode(body, layout); err != nil {
 		return err
 	}
 	offer := r.newOffer(&message.inputHeader)
 	offer.InputBytes, offer.Authorization = int(message.inputBytes), message.authorization
-	offer.Mode, offer.ForwardTo, offer.stream = message.mode, message.forwardTo, stream
+	offer.Mode, offer.ForwardTo, offer.CanResume = message.mode, message.forwardTo, kind == kindStream
 	if offer.InputBytes <= MaxInlineBytes {
 		return fmt.Errorf("offer of %d bytes, expected more than %d", message.inputBytes, MaxInlineBytes)
 	}
@@ -149,32 +148,6 @@ func (r *receiver) handleOffer(kind uint8, body []byte) error {
 		return err
 	}
 	r.pool.handler.HandleOffer(offer)
-	r.mutex.Lock()
-	losesData := offer.Mode == StartOnCredit && offer.target == nil
-	r.mutex.Unlock()
-	if losesData {
-		offer.Finish(ErrNoRoom)
-	}
-	return nil
-}
-
-func (r *receiver) handleCredit(body []byte) error {
-	var credit creditMessage
-	if err := codec.Decode(body, &credit); err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.creditBytes = int(credit)
-	return nil
-}
-
-func (r *receiver) handleReceipt(body []byte) error {
-	var receipt receiptMessage
-	if err := codec.Decode(body, &receipt); err != nil {
-		return err
-	}
-	r.pool.handler.HandleReceipt(receipt.requestDigest, r.route.peerKey, receipt.isVerified)
 	return nil
 }
 
@@ -190,8 +163,8 @@ func (s *session) addOffer(offer *Offer) error {
 		return fmt.Errorf("more than %d open offers", maxTransfers)
 	case s.channel != nil && len(s.incoming) >= maxChannelTransfers:
 		return fmt.Errorf("more than %d open offers on a channel", maxChannelTransfers)
-	case offer.Mode == StartOnCredit && !s.hasGrantedCredit:
-		return fmt.Errorf("transfer %d uses credit, but the connection has none", offer.id)
+	case offer.Mode == StartAtOnce && s.channel == nil && offer.PeerKey == record.PublicKey{}:
+		return fmt.Errorf("transfer %d starts at once, but its sender is anonymous", offer.id)
 	case s.incoming == nil:
 		s.incoming = make(map[transferID]*Offer)
 	}
@@ -287,22 +260,17 @@ func (r *receiver) discardBody(bodyBytes int) error {
 	return nil
 }
 
-// setTargetLocked reports whether offer is still open.
-func (s *session) setTargetLocked(offer *Offer, target *Buffer) bool {
-	isOpen := s.incoming[offer.id] == offer
-	if isOpen && offer.target == nil {
-		offer.target = target
-	}
-	return isOpen
-}
-
 func (s *session) acceptOffer(offer *Offer, target *Buffer) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if offer.isAccepted = s.setTargetLocked(offer, target); offer.isAccepted {
-		s.sendStatusLocked(offer.id, statusReceiving, len(target.GetBytes()))
+	if s.incoming[offer.id] != offer {
+		return false
 	}
-	return offer.isAccepted
+	// A worker that is sending already needs no status before the first tick.
+	if offer.target = target; offer.Mode != StartAtOnce || s.channel != nil {
+		s.sendStatusLocked(offer.id, statusReceiving, target.GetFilledBytes())
+	}
+	return true
 }
 
 func (s *session) finishOffer(offer *Offer, err error) {

@@ -41,16 +41,6 @@ func (t *Transfer) markAcceptedLocked(status *statusMessage) {
 	}
 }
 
-// IsOnCredit reports whether the transfer sends its data without waiting for the receiver.
-func (t *Transfer) IsOnCredit() bool { return t.mode == StartOnCredit }
-
-// returnCreditLocked is called at each status, and at Cancel.
-func (t *Transfer) returnCreditLocked() {
-	if t.IsOnCredit() && !t.accepted {
-		t.session.usedCreditBytes -= t.inputBytes
-	}
-}
-
 // Cancel stops the transfer. Its done function is not called, unless the transfer has already ended.
 func (t *Transfer) Cancel() {
 	s := t.session
@@ -60,7 +50,6 @@ func (t *Transfer) Cancel() {
 		return
 	}
 	delete(s.outgoing, t.id)
-	t.returnCreditLocked()
 	if t.buffer != nil {
 		s.sendControlLocked(kindCancel, encodeMessage(&t.id))
 		t.buffer.Release()
@@ -78,16 +67,9 @@ func (t *Transfer) finish(err error) {
 	t.done(err)
 }
 
-// startStream offers the buffer of transfer with message, whose mode it may lower.
+// startStream offers the buffer of transfer with message.
 func (s *session) startStream(transfer *Transfer, message streamMessage) {
-	s.mutex.Lock()
-	if message.mode == StartOnCredit && s.usedCreditBytes+transfer.inputBytes > s.creditBytes {
-		message.mode = StartOnAccept
-	} else if message.mode == StartOnCredit {
-		s.usedCreditBytes += transfer.inputBytes
-	}
-	s.mutex.Unlock()
-	transfer.mode, message.inputBytes = message.mode, uint32(transfer.inputBytes)
+	transfer.mode, transfer.accepted, message.inputBytes = message.mode, message.mode == StartAtOnce, uint32(transfer.inputBytes)
 	s.startTransfer(transfer, kindStream, encodeMessage(&message))
 	s.wakeSender()
 }
@@ -106,7 +88,6 @@ func (s *session) startTransfer(transfer *Transfer, kind uint8, body []byte) {
 		err = s.sendLocked(kind, body)
 	}
 	if err != nil {
-		transfer.returnCreditLocked()
 		go transfer.finish(err)
 		return
 	}
@@ -127,7 +108,6 @@ func (s *session) handleStatus(status *statusMessage) {
 		s.mutex.Unlock()
 		return
 	}
-	transfer.returnCreditLocked()
 	if status.code != statusReceiving {
 		delete(s.outgoing, status.id)
 		s.mutex.Unlock()
@@ -149,7 +129,11 @@ func (s *session) handleStatus(status *statusMessage) {
 func (s *session) wakeSender() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.sending && s.selectTransferLocked() != nil {
+	s.wakeSenderLocked()
+}
+
+func (s *session) wakeSenderLocked() {
+	if !s.sending && s.conn != nil && s.selectTransferLocked() != nil {
 		s.sending = true
 		go s.sendChunks(s.conn)
 	}
@@ -164,7 +148,7 @@ func (t *Transfer) getRankLocked() time.Duration {
 func (s *session) selectTransferLocked() *Transfer {
 	var first *Transfer
 	for _, t := range s.outgoing {
-		if (t.accepted || t.IsOnCredit()) && t.sentBytes < len(t.buffer.GetBytes()) &&
+		if t.accepted && t.sentBytes < len(t.buffer.GetBytes()) &&
 			(first == nil || t.getRankLocked() < first.getRankLocked()) {
 			first = t
 		}
@@ -177,6 +161,8 @@ var chunkPool = sync.Pool{New: func() any { return new([maxFrameBytes]byte) }}
 // sendChunks writes until no transfer has bytes to send. It writes copies, so a peer that does not read retains no Buffer.
 func (s *session) sendChunks(conn *transport.Conn) {
 	scratch := chunkPool.Get().(*[maxFrameBytes]byte)
+	timeout := time.AfterFunc(chunkTimeout, func() { _ = conn.Close() })
+	defer timeout.Stop()
 	for {
 		s.mutex.Lock()
 		transfer := s.selectTransferLocked()
@@ -199,10 +185,7 @@ func (s *session) sendChunks(conn *transport.Conn) {
 		chunk = scratch[:copy(scratch[:], chunk)]
 		transfer.buffer.Release()
 
-		ctx, cancel := context.WithTimeout(s.pool.ctx, chunkTimeout)
-		err := conn.SendBlocking(ctx, kindData, chunk)
-		cancel()
-		if err != nil {
+		if timeout.Reset(chunkTimeout); conn.SendBlocking(context.Background(), kindData, chunk) != nil {
 			return // conn may still read scratch.
 		}
 	}

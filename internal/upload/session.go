@@ -68,11 +68,6 @@ type session struct {
 	ticksForFrame bool
 	// unclaimedTime is how long the current frame has been read while filling was nil.
 	unclaimedTime time.Duration
-	// creditBytes is the peer's grant, and usedCreditBytes the part that outgoing transfers hold.
-	creditBytes, usedCreditBytes int
-	// hasGrantedCredit and creditOwner are set by Offer.GrantCredit.
-	hasGrantedCredit bool
-	creditOwner      record.Owner
 }
 
 func (s *session) markActive() { s.lastActive.Store(int64(time.Since(s.pool.startTime))) }
@@ -98,6 +93,7 @@ func (s *session) attachConn(conn *transport.Conn) bool {
 		s.sendControlLocked(frame.kind, frame.body)
 	}
 	s.backlog = nil
+	s.wakeSenderLocked()
 	return true
 }
 
@@ -222,7 +218,7 @@ func (s *session) runTick() {
 			s.sendStatusLocked(0, statusReceiving, 0)
 		}
 		for id, offer := range s.incoming {
-			if offer.isAccepted {
+			if offer.target != nil {
 				s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))
 			}
 		}

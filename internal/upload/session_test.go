@@ -45,8 +45,6 @@ func (h *acceptingHandler) HandleInput(offer *Offer, _ error) {
 
 func (*acceptingHandler) HandlePull(record.Digest, record.PublicKey) error { return ErrNoInput }
 
-func (*acceptingHandler) HandleReceipt(record.Digest, record.PublicKey, bool) {}
-
 func newTestNode(t *testing.T) (*Node, *acceptingHandler) {
 	handler := &acceptingHandler{open: make(map[*Offer]*Buffer)}
 	node := NewNode(NodeOptions{Handler: handler, ReceivedBytes: new(atomic.Uint64)})
@@ -78,17 +76,16 @@ var (
 	selectFrame = encodeFrame(kindSelect, encodeMessage(new(transferID(1))))
 
 	invalidStreams = map[string][][]byte{
-		"unknown kind":     {encodeFrame(99, nil)},
-		"short inline":     {encodeFrame(kindInline, make([]byte, inputHeaderBytes-1))},
-		"long inline":      {encodeFrame(kindInline, make([]byte, inputHeaderBytes+testInputBytes))},
-		"long control":     {encodeFrame(kindPull, make([]byte, maxControlBytes+1))},
-		"small offer":      {encodeFrame(kindOffer, encodeMessage(&offerMessage{inputHeader: inputHeader{id: 1}}))},
-		"offer with ID 0":  {encodeFrame(kindOffer, encodeMessage(&offerMessage{inputBytes: testInputBytes}))},
-		"ungranted credit": {encodeFrame(kindStream, encodeMessage(&streamMessage{offerMessage{inputHeader: inputHeader{id: 1}, inputBytes: testInputBytes}, StartOnCredit, nil}))},
-		"short receipt":    {encodeFrame(kindReceipt, make([]byte, 32))},
-		"repeated ID":      {offerFrame, offerFrame},
-		"excess data":      {offerFrame, selectFrame, encodeFrame(kindData, make([]byte, testInputBytes+1))},
-		"unknown status":   {encodeFrame(kindStatus, []byte{0, 0, 0, 1, 99, 0, 0, 0, 0})},
+		"unknown kind":    {encodeFrame(99, nil)},
+		"short inline":    {encodeFrame(kindInline, make([]byte, inputHeaderBytes-1))},
+		"long inline":     {encodeFrame(kindInline, make([]byte, inputHeaderBytes+testInputBytes))},
+		"long control":    {encodeFrame(kindPull, make([]byte, maxControlBytes+1))},
+		"small offer":     {encodeFrame(kindOffer, encodeMessage(&offerMessage{inputHeader: inputHeader{id: 1}}))},
+		"offer with ID 0": {encodeFrame(kindOffer, encodeMessage(&offerMessage{inputBytes: testInputBytes}))},
+		"anonymous start": {encodeFrame(kindStream, encodeMessage(&streamMessage{offerMessage{inputHeader: inputHeader{id: 1}, inputBytes: testInputBytes}, StartAtOnce, nil}))},
+		"repeated ID":     {offerFrame, offerFrame},
+		"excess data":     {offerFrame, selectFrame, encodeFrame(kindData, make([]byte, testInputBytes+1))},
+		"unknown status":  {encodeFrame(kindStatus, []byte{0, 0, 0, 1, 99, 0, 0, 0, 0})},
 	}
 )
 

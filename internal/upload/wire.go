@@ -1,9 +1,9 @@
 // Package upload moves job inputs from devices to workers, and between workers.
 //
 // An input of at most MaxInlineBytes travels in one frame. A larger one is offered, and streamed at once
-// within the receiver's credit, or else once the receiver accepts it. The two kinds use separate connections,
+// if the receiver has the job, or else once it accepts. The two kinds use separate connections,
 // so a small input never waits behind a large one. Between workers a connection serves both directions.
-// docs/workers.md specifies the frames.
+// docs/input-transfers.md specifies the frames.
 //
 // Invariants:
 //   - No exported method blocks on the network, except Client.Upload, Close and the serving methods.
@@ -32,8 +32,6 @@ const (
 	MaxInlineBytes = 32 << 10
 	// maxFrameBytes limits a frame's body, and so how long one transfer occupies a connection.
 	maxFrameBytes = 256 << 10
-	// CreditBytes is what Offer.GrantCredit grants. It holds the port's largest input, and 60 ms of a gigabit link.
-	CreditBytes = 8 << 20
 )
 
 // The ways in which a transfer fails. Test for them with errors.Is.
@@ -60,18 +58,18 @@ var (
 
 // Frame kinds.
 const (
-	kindInline  uint8 = iota + 1 // inputHeader, then the input.
-	kindOffer                    // offerMessage.
-	kindSelect                   // transferID of the kindData frames that follow.
-	kindData                     // The next bytes of the selected transfer.
-	kindCancel                   // transferID.
-	kindPull                     // pullMessage.
-	kindStatus                   // statusMessage.
-	kindStream                   // streamMessage.
-	kindCredit                   // creditMessage. Only a sender of kindStream gets it.
-	kindReceipt                  // receiptMessage.
-	kindMessage                  // Opaque to this package.
-	kindNotice                   // Opaque too. Only a DeviceChannel gets it.
+	kindInline uint8 = iota + 1 // inputHeader, then the input.
+	kindOffer                   // offerMessage.
+	kindSelect                  // transferID of the kindData frames that follow.
+	kindData                    // The next bytes of the selected transfer.
+	kindCancel                  // transferID.
+	kindPull                    // pullMessage.
+	kindStatus                  // statusMessage.
+	kindStream                  // streamMessage.
+	kindCredit                  // Workers of 392890d send it. It is ignored.
+	_
+	kindMessage // Opaque to this package.
+	kindNotice  // Opaque too. Only a DeviceChannel gets it.
 )
 
 // transferID numbers one side's transfers on a connection. Zero asks for no status.
@@ -116,8 +114,8 @@ type StartMode uint8
 const (
 	// StartOnAccept waits for the receiver.
 	StartOnAccept StartMode = iota
-	// StartOnCredit starts at once. If the connection's credit does not cover the input, it is StartOnAccept.
-	StartOnCredit
+	// StartAtOnce is for a receiver that has the job's task. Only a worker or a DeviceChannel may use it.
+	StartAtOnce
 	// StartAtOffset waits for the receiver, and skips the bytes that it has from another sender.
 	StartAtOffset
 )
@@ -133,22 +131,6 @@ func (m *streamMessage) Code(c *codec.Codec) {
 	m.offerMessage.Code(c)
 	codec.Enum(c, "start mode", &m.mode, StartOnAccept, StartAtOffset)
 	codec.List(c, "forwarding targets", &m.forwardTo, record.OwnerCount, (*record.WorkerID).Code)
-}
-
-// creditMessage bounds the summed input sizes of the StartOnCredit transfers that have had no status.
-type creditMessage uint32
-
-func (m *creditMessage) Code(c *codec.Codec) { c.Uint32((*uint32)(m)) }
-
-// receiptMessage tells a relay whether the input that another replica forwarded was the request's.
-type receiptMessage struct {
-	requestDigest record.Digest
-	isVerified    bool
-}
-
-func (m *receiptMessage) Code(c *codec.Codec) {
-	m.requestDigest.Code(c)
-	c.Bool(&m.isVerified)
 }
 
 type pullMessage struct {

@@ -66,7 +66,7 @@ func (w *worker) forwardInputLocked(t *task) {
 		return
 	}
 	for _, feed := range t.feeds {
-		message := upload.Push{Input: source, Mode: upload.StartOnCredit, ForwardTo: feed.ForwardTo}
+		message := upload.Push{Input: source, Mode: upload.StartAtOnce, ForwardTo: feed.ForwardTo}
 		if feed.IsBypass {
 			message.Mode = upload.StartAtOffset
 		}
@@ -76,7 +76,7 @@ func (w *worker) forwardInputLocked(t *task) {
 	}
 	for index := 0; index < len(t.Replicas) && t.isRelay(w.publicKey) && t.channel == nil; index++ {
 		if replica := t.Replicas[index]; (!noForward || isAddedReplica(index)) && replica.TLSKey != w.publicKey && t.findPush(replica.TLSKey) == nil {
-			w.startPushLocked(t, t.addPush(replica), upload.Push{Input: source, Mode: upload.StartOnCredit})
+			w.startPushLocked(t, t.addPush(replica), upload.Push{Input: source})
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (w *worker) startPushLocked(t *task, p *push, message upload.Push) {
 		switch {
 		case p.transfer != transfer:
 		case message.Mode == upload.StartAtOffset && errors.Is(err, upload.ErrMismatch):
-			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartOnCredit}) // The forwarder's prefix was wrong.
+			w.startPushLocked(t, p, upload.Push{Input: p.source, Mode: upload.StartAtOnce}) // The forwarder's prefix was wrong.
 		default:
 			p.end(err == nil)
 			w.relay.HandleTransfer(w.getRelayTime(), t.RequestDigest, p.replica.TLSKey, err == nil)
@@ -158,12 +158,4 @@ func (t *task) deletePushes(shouldDelete func(*push) bool) {
 		}
 		return isDeleted
 	})
-}
-
-// HandleReceipt implements upload.Handler.
-func (w *worker) HandleReceipt(requestDigest record.Digest, peerKey record.PublicKey, isVerified bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.relay.HandleTransfer(w.getRelayTime(), requestDigest, peerKey, isVerified)
-	w.performRelayEffectsLocked()
 }

@@ -26,9 +26,8 @@ func (p *peer) HandleOffer(offer *upload.Offer) {
 	p.offerCount.Add(1)
 	offer.Finish(upload.ErrNoRoom)
 }
-func (*peer) HandleInput(*upload.Offer, error)                    {}
-func (*peer) HandleReceipt(record.Digest, record.PublicKey, bool) {}
-func (*peer) HandlePull(record.Digest, record.PublicKey) error    { return upload.ErrNoInput }
+func (*peer) HandleInput(*upload.Offer, error)                 {}
+func (*peer) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
 
 func newPeer(t *testing.T, key ed25519.PrivateKey) *peer {
 	p := new(peer)

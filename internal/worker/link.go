@@ -70,7 +70,7 @@ func (w *worker) serveSeat(ctx context.Context, conn *transport.Conn) error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.seat = nil
-		w.rejectEarlyOffersLocked()
+		w.trimEarlyOffersLocked(0)
 	}()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -140,7 +140,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 		if message := &update.Tasks[index]; !w.replaceRelayLocked(message, update.Ended) {
 			w.listTaskLocked(message, update.Snapshot)
 		}
-		offers = w.early.appendAndRemove(offers, update.Tasks[index].RequestDigest)
+		offers = append(offers, w.early.takeOffers(update.Tasks[index].RequestDigest)...)
 	}
 	for _, requestDigest := range update.Ended {
 		if t := w.tasks[requestDigest]; t != nil {

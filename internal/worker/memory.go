@@ -74,7 +74,7 @@ func (w *worker) claimMemoryLocked(account quota.Account, byteCount int) bool {
 
 // isClaimed reports whether the sender of r belongs to the job's owner. A rival can cause any other transfer: it can
 // make an honest worker forward the rival's input, and then stall that.
-func (r *reception) isClaimed() bool { return r.task != nil && r.sender.account == r.task.getAccount() }
+func (r *reception) isClaimed() bool { return r.sender.account == r.task.getAccount() }
 
 // preemptUnclaimedLocked ends a transfer that is not claimed, and whose memory claimant can use. Anonymous ones go
 // first, and then the oldest. It reports whether there was one.
@@ -82,8 +82,8 @@ func (w *worker) preemptUnclaimedLocked(claimant quota.Account) bool {
 	var victim *reception
 	for _, r := range w.receptions {
 		switch {
-		case r.isClaimed() || r.account != claimant && !w.memory.ExceedsReserve(r.account):
-		case r.account == quota.Anonymous:
+		case r.isClaimed() || r.sender.account != claimant && !w.memory.ExceedsReserve(r.sender.account):
+		case r.sender.account == quota.Anonymous:
 			w.finishReceptionLocked(r, upload.ErrNoRoom)
 			return true
 		case victim == nil || r.offeredAt.Before(victim.offeredAt):

@@ -72,6 +72,8 @@ func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relay
 		w.replica.HandleOffer(now, peerKey, message, !w.draining && w.canRun(message.Request))
 	case relayprotocol.PeerRelease:
 		w.replica.HandleRelease(now, peerKey, message.RequestDigest)
+	case relayprotocol.PeerReceipt:
+		w.relay.HandleTransfer(now, message.RequestDigest, peerKey, message.HasInput)
 	case relayprotocol.PeerProof:
 		w.replica.HandleProof(now, peerKey, message)
 	default:

@@ -1,34 +1,35 @@
 package worker
 
 import (
-	"errors"
+	"slices"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
-	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// This file fetches the input of a logged run that no relay feeds. It asks in rounds, and only while no transfer is about to deliver.
+
 const (
-	// A pull gives a holder the pacer's delay, plus the time for the input at pullBytesPerSecond, before
-	// it asks the next. That doubles with each pull, but for an urgent one only once all have been asked.
-	pullBytesPerSecond = 25 << 20
-	maxPullInterval    = 4 * time.Second
-	// Longer intervals end on multiples of pullGridInterval, so that a flood of jobs without inputs causes few wake-ups.
-	pullGridInterval = 250 * time.Millisecond
-	// inheritedPullCount is the number of such further pulls before an inherited task is declined.
-	inheritedPullCount = 3
+	// The interval between rounds doubles from minPullInterval, or from relayedPullInterval if a relay has offered the run and
+	// watches its transfer. Rounds end on multiples of minPullInterval, so that a flood of jobs without inputs causes few wake-ups.
+	minPullInterval     = 150 * time.Millisecond
+	relayedPullInterval = time.Second
+	maxPullInterval     = 4 * time.Second
+	// An inherited task is declined after inheritedRoundCount rounds.
+	inheritedRoundCount = 3
+	// A round costs the device's owner pullPrice unless the input arrives. Time pays that debt, which may reach maxPullDebt.
+	pullPrice   = 500 * time.Millisecond
+	maxPullDebt = 32 * pullPrice
 )
 
-// pullState paces the pulls of a task that lacks its input. It asks one holder at a time.
 type pullState struct {
 	// timer is nil unless the task is pulling.
-	timer *time.Timer
-	count int
-	// urgent is whether the upload is probably over: the task is inherited, or an extension added it.
-	urgent bool
-	// trustedBytes is how much had come from the device's owner at the last expiry of timer.
-	trustedBytes int
+	timer                  *time.Timer
+	interval               time.Duration
+	roundCount, paidRounds int
+	// These are the task's countReceivedBytes at the last expiry of timer.
+	trustedBytes, rivalBytes int
 }
 
 func (p *pullState) stop() {
@@ -42,24 +43,19 @@ func (w *worker) startPullsLocked(t *task) {
 	if t.pull.timer != nil || !t.isListed {
 		return
 	}
-	var delay time.Duration
-	t.pull.urgent = t.inherited || isAddedReplica(t.findReplica(w.publicKey))
-	// A relay pushes to an added replica as soon as it learns of the extension.
-	if !t.pull.urgent || !t.inherited && t.Relay != nil {
-		delay = w.pullPacers[t.getDeviceOwner()].computeDelay(t.pull.urgent)
+	if t.pull.interval = minPullInterval; t.offeringRelay != nil {
+		t.pull.interval = relayedPullInterval
 	}
-	t.pull.timer = time.AfterFunc(delay, func() { w.pullInput(t) })
+	delay := t.pull.interval
+	if t.inherited || t.Relay == nil && isAddedReplica(t.findReplica(w.publicKey)) {
+		delay = 0 // The upload is probably over.
+	}
+	t.pull.timer = time.AfterFunc(delay, func() { w.startPullRound(t) })
 }
 
-// stopPullsLocked learns from the arrival of t's input.
+// stopPullsLocked follows the arrival of t's input.
 func (w *worker) stopPullsLocked(t *task) {
-	switch pacer := &w.pullPacers[t.getDeviceOwner()]; {
-	case t.pull.timer == nil:
-	case !t.pull.urgent:
-		pacer.recordInput(time.Since(t.createdAt))
-	case t.pull.count > 0:
-		pacer.refundPull()
-	}
+	w.pullsPaidAt[t.getDeviceOwner()] -= time.Duration(t.pull.paidRounds) * pullPrice
 	t.pull.stop()
 }
 
@@ -76,77 +72,63 @@ func (w *worker) listHolders(t *task) (holders []*record.Endpoint) {
 	return holders
 }
 
-// countTrustedBytes returns the bytes in progress from the device and its owner's workers. A rival's
-// do not count, since it could send slowly on purpose.
-func (t *task) countTrustedBytes() (total int) {
+// countReceivedBytes returns the progress of the device and its owner's workers, and that of the furthest other transfer.
+func (t *task) countReceivedBytes() (trustedBytes, rivalBytes int) {
 	for _, r := range t.receptions {
 		if r.isClaimed() {
-			total += len(r.buffer.GetBytes())
+			trustedBytes += r.buffer.GetFilledBytes()
+		} else {
+			rivalBytes = max(rivalBytes, r.buffer.GetFilledBytes())
 		}
 	}
-	return total
+	return trustedBytes, rivalBytes
 }
 
-func (w *worker) pullInput(t *task) {
+func (w *worker) startPullRound(t *task) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if t.pull.timer == nil {
+	p := &t.pull
+	if p.timer == nil {
 		return
 	}
-	holders := w.listHolders(t)
-	repeatCount := max(t.pull.count+1-len(holders), 0)
-	pacer, doublingCount := &w.pullPacers[t.getDeviceOwner()], t.pull.count+1
-	if t.pull.urgent {
-		doublingCount = repeatCount
+	p.timer.Reset(p.interval - minPullInterval/2 + precisetimer.ComputeAlignedDelay(minPullInterval))
+	p.interval = min(2*p.interval, maxPullInterval)
+	// A rival could send slowly on purpose, so its transfer must be due before the next round.
+	trustedBytes, rivalBytes := t.countReceivedBytes()
+	isArriving := trustedBytes > 0 && trustedBytes != p.trustedBytes || rivalBytes > 0 && 2*(rivalBytes-p.rivalBytes) >= t.getInputBytes()-rivalBytes
+	if p.trustedBytes, p.rivalBytes = trustedBytes, rivalBytes; isArriving {
+		return
 	}
-	interval := pacer.computeDelay(t.pull.urgent) + time.Duration(t.getInputBytes())*time.Second/pullBytesPerSecond
-	if interval = min(interval<<min(doublingCount, 8), maxPullInterval); interval >= pullGridInterval {
-		interval = interval.Truncate(pullGridInterval) + precisetimer.ComputeAlignedDelay(pullGridInterval)
-	}
-	t.pull.timer.Reset(interval)
-	if trustedBytes := t.countTrustedBytes(); trustedBytes != t.pull.trustedBytes {
-		if t.pull.trustedBytes = trustedBytes; trustedBytes > 0 {
-			return
-		}
-	}
-	if t.inherited && repeatCount > inheritedPullCount && len(t.receptions) == 0 {
-		// The device offers the input again only after a decline.
+	if t.inherited && p.roundCount >= inheritedRoundCount && len(t.receptions) == 0 {
 		t.inherited = false
-		w.declineLocked(t)
-		return
+		w.declineLocked(t) // The device offers the input again only after a decline.
+	} else if holders := w.listHolders(t); t.inherited || w.chargeRoundLocked(t) {
+		first := p.roundCount % max(len(holders), 1) // A holder may agree and send nothing.
+		p.roundCount++
+		w.pullFromAnyLocked(t, slices.Concat(holders[first:], holders[:first]))
 	}
-	t.pull.count++
-	if len(holders) == 0 || !t.inherited && !pacer.chargePull(time.Now()) {
-		return
-	}
-	count := t.pull.count
-	w.Counters.pulls.Add(1)
-	holderIndex := (count - 1) % len(holders)
-	w.sender.Pull(holders[holderIndex], t.RequestDigest, func(err error) {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		if t.pull.count == count && count < len(holders) && (t.pull.urgent && err != nil || errors.Is(err, upload.ErrUnreachable)) {
-			t.pull.timer.Reset(0)
-		} else if err != nil && t.Relay == nil && interval >= maxPullInterval/2 {
-			w.pullFromAnyLocked(t, holders[:min(len(holders), record.VoteQuorum)])
-		} else if errors.Is(err, upload.ErrUnknownJob) && interval >= maxPullInterval/2 {
-			// A holder whose seat is down learns of no extension, so its turn would waste the whole interval.
-			w.pullFromAnyLocked(t, holders[holderIndex+1:min(len(holders), holderIndex+1+record.VoteQuorum)])
-		}
-	})
 }
 
-// pullFromAnyLocked asks holders in turn, until one has the input. Without a relay, a device on a slow link
-// uploads to only one replica of the assignment.
+func (w *worker) chargeRoundLocked(t *task) bool {
+	paidAt, now := &w.pullsPaidAt[t.getDeviceOwner()], w.getUptime()
+	if *paidAt-now+pullPrice > maxPullDebt {
+		return false
+	}
+	*paidAt, t.pull.paidRounds = max(*paidAt, now)+pullPrice, t.pull.paidRounds+1
+	return true
+}
+
+// pullFromAnyLocked asks holders in turn, until one has the input or the next round has begun.
 func (w *worker) pullFromAnyLocked(t *task, holders []*record.Endpoint) {
-	if len(holders) == 0 || t.pull.timer == nil || len(t.receptions) > 0 || !w.pullPacers[t.getDeviceOwner()].chargePull(time.Now()) {
+	if len(holders) == 0 {
 		return
 	}
+	roundCount := t.pull.roundCount
 	w.Counters.pulls.Add(1)
 	w.sender.Pull(holders[0], t.RequestDigest, func(err error) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if err != nil {
+		if err != nil && t.pull.roundCount == roundCount {
 			w.pullFromAnyLocked(t, holders[1:])
 		}
 	})

@@ -17,10 +17,8 @@ import (
 const (
 	// maxAnonymousReceptions bounds a task's streams from unknown senders. Each known sender has one.
 	maxAnonymousReceptions = 4
-	// maxDeviceResumptions bounds how often a device can make its relay copy and forward a prefix again.
-	maxDeviceResumptions = 12
-	// maxChannelResumptions replaces it for an upload without a deadline, which may take minutes.
-	maxChannelResumptions = 100
+	// maxDeviceResumptions bounds how often a device can make its relay copy a prefix. On a channel an upload has no deadline, and may take minutes.
+	maxDeviceResumptions, maxChannelResumptions = 12, 100
 )
 
 type senderKind uint8
@@ -55,13 +53,12 @@ type reception struct {
 	// task and sender are set once a task has claimed the offer.
 	task   *task
 	sender sender
-	// buffer is nil until bytes may arrive. The reception has one reference, and account is charged for it.
-	buffer  *upload.Buffer
-	account quota.Account
-	// earlyElement is set while the offer waits in earlyOffers.
+	// buffer is nil until bytes may arrive. The reception has one reference, and the sender's account is charged for it.
+	buffer *upload.Buffer
+	// earlyElement is set while the offer waits in earlyOffers, until earlyTimer.
 	earlyElement *list.Element
-	// isComplete is whether all bytes have arrived and are hashed.
-	isComplete, isFinished bool
+	earlyTimer   *time.Timer
+	isFinished   bool
 	// isSuspended is whether the device's connection broke or timed out. The bytes stay until it resumes, another
 	// transfer completes or the task ends.
 	isSuspended bool
@@ -97,7 +94,9 @@ func (w *worker) claimReception(r *reception) {
 		w.addEarlyOfferLocked(r)
 	default:
 		r.task, r.sender = t, t.identifySender(offer, fromDevice || offer.Channel != nil)
-		w.trustSenderLocked(r)
+		if offer.Lease.Authenticate(r.sender.getConnectionAccount()); t.isFromRelay(r) {
+			w.setForwardTargetsLocked(t, offer.ForwardTo)
+		}
 		w.answerOfferLocked(t, r)
 	}
 }
@@ -117,17 +116,6 @@ func (t *task) identifySender(offer *upload.Offer, fromDevice bool) sender {
 	return sender{kind: senderAnonymous, account: quota.Anonymous}
 }
 
-// trustSenderLocked gives the connection of r what its sender's identity entitles it to.
-func (w *worker) trustSenderLocked(r *reception) {
-	r.offer.Lease.Authenticate(r.sender.getConnectionAccount())
-	if r.sender.kind != senderAnonymous {
-		r.offer.GrantCredit(record.Owner(r.sender.account))
-	}
-	if r.task.isFromRelay(r) {
-		w.setForwardTargetsLocked(r.task, r.offer.ForwardTo)
-	}
-}
-
 func (w *worker) answerOfferLocked(t *task, r *reception) {
 	switch offer := r.offer; {
 	case offer.InputBytes != t.getInputBytes() || offer.Inline != nil && offer.InputDigest != t.Request.InputDigest:
@@ -137,24 +125,22 @@ func (w *worker) answerOfferLocked(t *task, r *reception) {
 		w.finishReceptionLocked(r, nil)
 	case offer.Inline != nil:
 		offer.Finish(w.storeInputLocked(t, offer.Inline, offer))
-	case r.isComplete:
-		w.verifyReceptionLocked(r)
 	default:
 		w.acceptOfferLocked(t, r)
 	}
 	w.forwardInputLocked(t)
 }
 
-// allocateBufferLocked reports whether account has the memory for the input of r.
-func (w *worker) allocateBufferLocked(r *reception, account quota.Account) bool {
+// allocateBufferLocked reports whether its sender has the memory for the input of r.
+func (w *worker) allocateBufferLocked(r *reception) bool {
 	acquireMemory := w.acquireMemoryLocked
 	if r.isClaimed() {
 		acquireMemory = w.claimMemoryLocked
 	}
-	if !acquireMemory(account, r.offer.InputBytes) {
+	if !acquireMemory(r.sender.account, r.offer.InputBytes) {
 		return false
 	}
-	r.buffer, r.account = upload.NewBuffer(r.offer.InputBytes), account
+	r.buffer = upload.NewBuffer(r.offer.InputBytes)
 	w.receptions[r.offer] = r
 	return true
 }
@@ -174,7 +160,7 @@ func (w *worker) acceptOfferLocked(t *task, r *reception) {
 		}
 		w.finishReceptionLocked(same[0], upload.ErrSuperseded)
 	}
-	if r.buffer == nil && !w.allocateBufferLocked(r, r.sender.account) {
+	if !w.allocateBufferLocked(r) {
 		w.finishReceptionLocked(r, upload.ErrNoRoom)
 		// Only the device's own owner can cause a decline, or a liar could cause one for any job.
 		if r.isClaimed() && t.needsInput() {
@@ -202,7 +188,7 @@ func (r *reception) appendPrefix(prefix []byte) {
 
 // isResumableLocked reports whether the device may continue r in a later transfer.
 func (w *worker) isResumableLocked(r *reception) bool {
-	return r.sender.kind == senderDevice && r.offer.IsDeviceStream() && r.task.isRelay(w.publicKey) &&
+	return r.sender.kind == senderDevice && r.offer.CanResume && r.task.isRelay(w.publicKey) &&
 		len(r.buffer.GetBytes()) > 0 && (r.task.deviceResumptionCount < maxDeviceResumptions || r.offer.Channel != nil && r.task.deviceResumptionCount < maxChannelResumptions)
 }
 
@@ -231,8 +217,6 @@ func (w *worker) HandleInput(offer *upload.Offer, err error) {
 		w.cancelPushesLocked(r.task, r.buffer)
 	case err != nil:
 		w.finishReceptionLocked(r, err)
-	case r.task == nil:
-		r.isComplete = true
 	default:
 		w.verifyReceptionLocked(r)
 	}
@@ -251,9 +235,9 @@ func (w *worker) verifyReceptionLocked(r *reception) {
 		return
 	}
 	w.removeReceptionLocked(r)
-	w.memory.Release(r.account, t.getInputBytes())
+	w.memory.Release(r.sender.account, t.getInputBytes())
 	if err := w.storeInputLocked(t, r.buffer, r.offer); err != nil {
-		w.memory.Charge(r.account, t.getInputBytes())
+		w.memory.Charge(r.sender.account, t.getInputBytes())
 		w.discardBufferLocked(r)
 		r.offer.Finish(err)
 		return
@@ -271,10 +255,8 @@ func (w *worker) removeReceptionLocked(r *reception) {
 }
 
 func (w *worker) discardBufferLocked(r *reception) {
-	if r.task != nil {
-		w.cancelPushesLocked(r.task, r.buffer)
-	}
-	w.releaseBufferLocked(r.buffer, r.account, r.offer.InputBytes)
+	w.cancelPushesLocked(r.task, r.buffer)
+	w.releaseBufferLocked(r.buffer, r.sender.account, r.offer.InputBytes)
 }
 
 // finishReceptionLocked discards r, and gives its sender result.

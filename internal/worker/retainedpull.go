@@ -49,7 +49,7 @@ func (w *worker) startRetainedPullLocked(t *task) {
 func (w *worker) countPulledBytesLocked() [record.OwnerCount]int {
 	byteCounts := w.pulledBytes
 	for _, r := range w.receptions {
-		if r.task != nil && r.task.ended {
+		if r.task.ended {
 			byteCounts[r.sender.account] += len(r.buffer.GetBytes())
 		}
 	}

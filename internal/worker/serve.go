@@ -54,6 +54,20 @@ func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKe
 	return nil
 }
 
+// acceptRelayLocked makes the worker with peerKey the relay of t, which is retained, or returns the answer to its pull. The seat of
+// the device's owner may have given the job to any of its workers.
+func (w *worker) acceptRelayLocked(t *task, peerKey record.PublicKey) error {
+	latest, puller := w.config.Manifest.GetLatest(), w.relay.Directory.FindByKey(t.getDeviceOwner(), peerKey)
+	switch {
+	case puller == nil || latest.GetJoinEpoch(t.getDeviceOwner()) > t.epoch: // A successor gets no input of the owner that it has replaced.
+		return upload.ErrUnknownJob
+	case latest.Epoch < w.seatEpoch:
+		return upload.ErrNoRoom // A relay asks again after this answer.
+	}
+	t.Relay = puller
+	return nil
+}
+
 // chargePullLocked reports whether the budget of puller covers t's input.
 func (w *worker) chargePullLocked(t *task, puller record.Owner) bool {
 	budget := &w.pullBudgets[t.getDeviceOwner()][puller]

@@ -27,12 +27,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/certificate"
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
@@ -74,7 +76,7 @@ type Options struct {
 // GetDefaultNetwork returns the default of Options.Network.
 func GetDefaultNetwork() transport.Network { return rawsocket.Network{} }
 
-// Sender is what a worker sends to other workers. Its methods are those of upload.Node, and must not block.
+// Sender is what a worker sends to other workers. Its methods must not block.
 type Sender interface {
 	StartPush(request *record.Request, push upload.Push, done func(error)) *upload.Transfer
 	Pull(holder *record.Endpoint, requestDigest record.Digest, done func(error)) *upload.Transfer
@@ -87,6 +89,10 @@ func (s nodeSender) StartPush(_ *record.Request, push upload.Push, done func(err
 	return s.Node.StartPush(push, done)
 }
 
+func (s nodeSender) SendReceipt(relay *record.Endpoint, requestDigest record.Digest, isVerified bool) {
+	s.SendMessage(relay, codec.Append(nil, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReceipt, RequestDigest: requestDigest, HasInput: isVerified}))
+}
+
 type worker struct {
 	config *config.Worker
 	Options
@@ -96,7 +102,6 @@ type worker struct {
 	peerLists     chan []record.Endpoint
 	kernels       *userkernel.Registry
 	epochRequests chan struct{}
-	fleetRequests chan struct{}
 	sender        Sender
 	processID     uint64
 	// runGroup counts the goroutines that hold a slot.
@@ -143,10 +148,8 @@ type worker struct {
 	overrunWatches                 map[*task]*overrunWatch
 	// overrunCounts is keyed by kernel digest.
 	overrunCounts map[record.Digest]overrunCount
-	// pullPacers is indexed by device owner.
-	pullPacers [record.OwnerCount]pullPacer
-	// fleets is indexed by owner.
-	fleets [record.OwnerCount]cachedFleet
+	// pullsPaidAt holds the uptime at which each device owner's debt for pulls will be 0.
+	pullsPaidAt [record.OwnerCount]time.Duration
 
 	relay        *relay.Relay
 	channels     map[*deviceChannel]struct{}
@@ -189,7 +192,7 @@ func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 		group.Go(func() error { return w.server.ServePlainHTTP(serveCtx, metricsListener, w.newMetricsHandler()) })
 	}
 	group.Go(func() error { return w.server.Serve(serveCtx, listener) })
-	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.followFleets, w.maintainCarriers} {
+	for _, maintain := range []func(context.Context){w.maintainKernelsAndSeatLink, w.maintainPeerConnections, w.followEpochs, w.storeEpochs, w.maintainCarriers} {
 		group.Go(func() error {
 			maintain(serveCtx)
 			return nil
@@ -229,7 +232,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		server:        transport.NewServer(cfg.Key),
 		peerLists:     make(chan []record.Endpoint, 1),
 		epochRequests: make(chan struct{}, 1),
-		fleetRequests: make(chan struct{}, 1),
+		early:         earlyOffers{byDigest: make(map[record.Digest][]*reception), connectionBytes: make(map[any]int)},
 		tasks:         make(map[record.Digest]*task),
 		retainedTasks: make(map[record.Digest]*task),
 		evictable:     make(map[*task]struct{}),
@@ -279,7 +282,7 @@ func (w *worker) stop() {
 	for _, t := range w.retainedTasks {
 		w.freeTaskLocked(t)
 	}
-	w.rejectEarlyOffersLocked()
+	w.trimEarlyOffersLocked(0)
 	w.draining = true
 	w.mutex.Unlock()
 	w.node.Close()

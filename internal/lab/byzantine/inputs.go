@@ -208,10 +208,9 @@ func (h *faultyUploadHandler) HandleInput(offer *upload.Offer, err error) {
 		return
 	}
 	h.Handler.HandleInput(offer, err)
-	if err == nil && offer.Mode == upload.StartOnCredit && offer.PeerKey != (record.PublicKey{}) {
-		// The sender's key selects the open connection, so the address is not needed.
-		if holder := (record.Endpoint{Worker: record.WorkerID{Owner: offer.GetCreditOwner()}, TLSKey: offer.PeerKey}); h.sender.pullsInput(offer.RequestDigest, holder.Worker.Owner) {
-			h.sender.startPulls(holder, offer.RequestDigest)
+	for owner := range record.Owner(record.OwnerCount) {
+		if holder := h.sender.findPeer(owner, offer.PeerKey); err == nil && holder != nil && h.sender.pullsInput(offer.RequestDigest, owner) {
+			h.sender.startPulls(*holder, offer.RequestDigest)
 		}
 	}
 }

@@ -16,8 +16,9 @@ import (
 
 const (
 	// The interval between two pulls doubles from minPullInterval, once each holder has been asked.
-	minPullInterval = 100 * time.Millisecond
-	maxPullInterval = 4 * time.Second
+	minPullInterval     = 100 * time.Millisecond
+	relayedPullInterval = time.Second
+	maxPullInterval     = 4 * time.Second
 	// inheritedPullCount is that of package worker.
 	inheritedPullCount = 3
 )
@@ -193,7 +194,10 @@ func (w *worker) pullInput(t *task) {
 	if !t.isListed || !t.Runs || t.input != nil || t.isDeclined {
 		t.pullAt, t.pullCount = 0, 0
 		return
-	} else if t.pullAt = cmp.Or(t.pullAt, now+minPullInterval); now < t.pullAt {
+	} else if t.pullAt == 0 && t.offeringRelay != nil {
+		t.pullAt = now + relayedPullInterval
+	}
+	if t.pullAt = cmp.Or(t.pullAt, now+minPullInterval); now < t.pullAt {
 		return
 	}
 	holders := slices.DeleteFunc(slices.Clone(t.Replicas), func(replica record.Endpoint) bool { return replica.TLSKey == w.publicKey || t.isRelay(replica.TLSKey) })

@@ -99,7 +99,6 @@ func (l *link) endTask(requestDigest record.Digest) {
 func (d *Dispatcher) Register(server *transport.Server) {
 	server.Handle(Protocol, d.ServeConn)
 	server.Handle(seatlink.LogTimeProtocol, d.serveLogTime)
-	server.Handle(seatlink.FleetProtocol, d.serveFleet)
 	for version := 1; version < seatlink.Version; version++ {
 		server.Handle(seatlink.FormatProtocol(version), func(ctx context.Context, conn *transport.Conn) {
 			_ = conn.SetReadDeadline(time.Now().Add(handshakeTimeout))

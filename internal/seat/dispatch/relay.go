@@ -116,3 +116,8 @@ func (d *Dispatcher) announceRelaysLocked(result *scheduler.Result, orphanedJobs
 		}
 	}
 }
+
+// isReachable reports whether worker has ever run, and is not revoked.
+func isReachable(worker *scheduler.Worker) bool {
+	return worker.TLSKey != (record.PublicKey{}) && worker.Address != ""
+}

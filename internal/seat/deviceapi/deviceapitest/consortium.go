@@ -264,7 +264,6 @@ func (w *Worker) HandleOffer(offer *upload.Offer) {
 	if offer.Inline != nil {
 		w.HandleInput(offer, nil)
 	} else {
-		offer.GrantCredit(w.Endpoint.Worker.Owner)
 		offer.Accept(w.createBuffer(offer))
 	}
 }
@@ -312,7 +311,6 @@ func (w *Worker) storeInput(offer *upload.Offer, deadline time.Time) {
 func (w *Worker) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
 
 // HandleReceipt implements upload.Handler.
-func (*Worker) HandleReceipt(record.Digest, record.PublicKey, bool) {}
 
 func (s *Seat) fetchInput(context.Context, record.Digest, int) ([]byte, error) {
 	return s.getFaults().KeptInput, s.getFaults().InputError

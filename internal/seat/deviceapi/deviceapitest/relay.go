@@ -282,7 +282,6 @@ func (r *Relay) HandleInput(offer *upload.Offer, err error) {
 func (*Relay) HandlePull(record.Digest, record.PublicKey) error { return upload.ErrNoInput }
 
 // HandleReceipt implements upload.Handler.
-func (*Relay) HandleReceipt(record.Digest, record.PublicKey, bool) {}
 
 func (c *Consortium) serveNode(options upload.NodeOptions, address string) {
 	options.Network = c.Network

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -23,11 +25,14 @@ func TestSuccessorPullsNoInputOfTheReplacedOwner(t *testing.T) {
 		holder := startFleet(t, 1, func(_ int, m *member) {
 			server := transport.NewServer(current.TLSKeys[0])
 			server.Handle(seatlink.Protocol, m.serveWorker)
-			server.Handle(seatlink.FleetProtocol, func(ctx context.Context, conn *transport.Conn) {
-				_ = seatlink.ServeFleet(ctx, conn, func(owner record.Owner) []record.Endpoint {
-					return []record.Endpoint{{Worker: record.WorkerID{Owner: owner}, Address: "127.0.0.1:1", TLSKey: record.GetPublicKey(pullerKey)}}
-				})
-				_, _, _ = conn.Receive(0) // Returns when the worker has closed the connection.
+			server.Handle(relayprotocol.SeatProtocol, func(ctx context.Context, conn *transport.Conn) {
+				var fleet relayprotocol.Fleet
+				for _, owner := range []record.Owner{replacedOwner, keptOwner} {
+					fleet[owner] = []*record.Endpoint{{Worker: record.WorkerID{Owner: owner}, Address: "127.0.0.1:1", TLSKey: record.GetPublicKey(pullerKey)}}
+				}
+				_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+				conn.EnableKeepalive(relayprotocol.KeepaliveInterval, 0)
+				<-ctx.Done()
 			})
 			m.Config.Manifest, m.Config.SeatAddress = current.Manifest, workertest.Serve(t, server)
 		})[0]
@@ -41,12 +46,7 @@ func TestSuccessorPullsNoInputOfTheReplacedOwner(t *testing.T) {
 			synctest.Wait()
 			return j
 		}
-		// pullTwice lets the holder fetch the fleet in between.
-		pullTwice := func(j *job) error {
-			time.Sleep(time.Second)
-			if puller.pullInput(j, holder) == nil {
-				return nil
-			}
+		pullInput := func(j *job) error {
 			time.Sleep(time.Second)
 			return puller.pullInput(j, holder)
 		}
@@ -56,11 +56,11 @@ func TestSuccessorPullsNoInputOfTheReplacedOwner(t *testing.T) {
 		holder.mutex.Lock()
 		holder.sendLocked(seatlink.Update{Epoch: 1})
 		holder.mutex.Unlock()
-		require.ErrorIs(t, pullTwice(replacedJob), upload.ErrNoRoom)
+		require.ErrorIs(t, pullInput(replacedJob), upload.ErrNoRoom)
 
 		current.Enact(nil, testconsortium.ReplaceOwner(replacedOwner, "successor"))
-		require.ErrorIs(t, pullTwice(replacedJob), upload.ErrUnknownJob)
-		require.NoError(t, pullTwice(keptJob))
-		require.NoError(t, pullTwice(runJob(replacedOwner)), "the successor's own job")
+		require.ErrorIs(t, pullInput(replacedJob), upload.ErrUnknownJob)
+		require.NoError(t, pullInput(keptJob))
+		require.NoError(t, pullInput(runJob(replacedOwner)), "the successor's own job")
 	})
 }
