@@ -38,7 +38,7 @@ type window struct {
 
 func (w *window) fill(owner *OwnerView, job *Job, position int, isForRelay bool) {
 	w.indexes, w.delaysMs, w.linkDelayMs = w.indexes[:0], w.delaysMs[:0], math.Inf(1)
-	lowestMs := math.Inf(1)
+	lowestMs, utilization := math.Inf(1), int64(0)
 	for step := 0; step < len(owner.Workers) && len(w.indexes) < windowWorkers; step++ {
 		// The offsets are 0, -1, 1, -2, 2 and so on.
 		index := (len(owner.Workers) + position + (step+1)/2*(1-step%2*2)) % len(owner.Workers)
@@ -46,19 +46,19 @@ func (w *window) fill(owner *OwnerView, job *Job, position int, isForRelay bool)
 		if !worker.isUsable(job.DeviceOwner) || isForRelay && worker.Unreachable {
 			continue
 		}
-		linkDelayMs := worker.estimateDelayMs(job)
-		delayMs := linkDelayMs
+		linkDelayMs, slotDelayMs := worker.estimateDelayMs(job), 0.0
 		if worker.RunCount >= worker.Slots {
-			delayMs += fullWorkerDelayMs
+			slotDelayMs = fullWorkerDelayMs
 		}
-		if w.indexes, w.delaysMs = append(w.indexes, index), append(w.delaysMs, delayMs); delayMs < lowestMs {
-			lowestMs, w.linkDelayMs = delayMs, linkDelayMs
+		if w.indexes, w.delaysMs = append(w.indexes, index), append(w.delaysMs, linkDelayMs); linkDelayMs+slotDelayMs < lowestMs {
+			lowestMs, w.linkDelayMs, utilization = linkDelayMs+slotDelayMs, linkDelayMs, computeUtilization(worker.RunCount, worker.Slots)
 		}
 	}
-	kept := w.indexes[:0]
+	// The fuller the fastest worker, the slower may be those that relieve it.
+	utilization = min(max(utilization, computeUtilization(owner.RunCount, owner.Slots)), fullUtilization)
+	toleranceMs, kept := delayToleranceMs+fullWorkerDelayMs*float64(max(utilization-lightUtilization, 0))/fullUtilization, w.indexes[:0]
 	for rank, index := range w.indexes {
-		// Without measurements, only the balancer's weights tell the workers apart.
-		if owner.Workers[index].LinkBytesPerSecond == 0 || w.delaysMs[rank] <= lowestMs+(delayFactor-1)*w.linkDelayMs+delayToleranceMs {
+		if w.delaysMs[rank] <= delayFactor*w.linkDelayMs+toleranceMs {
 			kept = append(kept, index)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/placement"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 const gigabit = 125_000_000
@@ -68,13 +69,13 @@ func TestDeviceKeepsItsHomeWhileThatCanRelay(t *testing.T) {
 	}
 }
 
-func TestFullWorkerLosesAgainstASlowerOneWithFreeSlots(t *testing.T) {
+func TestSlowerWorkersRelieveAFastOneThatIsNearlyFull(t *testing.T) {
 	for _, proposal := range proposeWithUplink(t, placement.Uplink{}, func(view *placement.View) {
 		for _, owner := range view.Owners {
 			for index := range owner.Workers {
-				owner.Workers[index].RunCount, owner.Workers[index].DelayMicroseconds = slots*3/4, 20_000
+				owner.Workers[index].DelayMicroseconds = 20_000
 			}
-			owner.Workers[0].RunCount, owner.Workers[0].DelayMicroseconds = slots, 0
+			owner.Workers[0].RunCount, owner.Workers[0].DelayMicroseconds = slots-1, 0
 		}
 	}) {
 		for _, replica := range proposal.Replicas {

@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func TestOnlyJobsWithoutInputsExhaustTheirOwnersPulls(t *testing.T) {
 
 func TestRivalsTransferIsPulledOnlyIfItTrickles(t *testing.T) {
 	for chunkBytes, isPulled := range map[int]bool{streamedBytes / 40: false, streamedBytes / 400: true} {
-		workertest.RunInFakeTime(t, func(t *testing.T) {
+		workertest.RunSubtestInFakeTime(t, fmt.Sprint(chunkBytes), func(t *testing.T) {
 			fleet := startFleet(t, 2)
 			fleet[1].Kill()
 			j, source := newJob(0, streamedBytes, nil, fleet...).assignTo(fleet[0]), upload.NewBuffer(streamedBytes)

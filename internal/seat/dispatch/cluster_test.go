@@ -14,8 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -204,6 +208,7 @@ func (s *seat) start(listener net.Listener) {
 	s.update(func(s *seat) { s.dispatcher, s.entries, s.votes, s.frozen = dispatcher, payload.Payload{}, nil, false })
 	server := transport.NewServer(consortium.TLSKeys[s.owner])
 	dispatcher.Register(server)
+	server.Handle(relayprotocol.SeatProtocol, s.serveDirectory)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { dispatcher.Run(ctx) })
@@ -211,6 +216,24 @@ func (s *seat) start(listener net.Listener) {
 	s.stop = func() {
 		cancel()
 		group.Wait()
+	}
+}
+
+// serveDirectory sends the fleet as often as a carrier does.
+func (s *seat) serveDirectory(ctx context.Context, conn *transport.Conn) {
+	for ctx.Err() == nil && conn.Err() == nil {
+		var fleet relayprotocol.Fleet
+		s.ReadScheduler(func(state *scheduler.Scheduler) {
+			for owner := range record.Owner(record.OwnerCount) {
+				for _, worker := range state.ListWorkers(owner) {
+					if fleet[owner] = append(fleet[owner], nil); worker.IsDelegated {
+						fleet[owner][worker.Worker.Index] = &worker.Endpoint
+					}
+				}
+			}
+		})
+		_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+		precisetimer.SleepUnlessCanceled(ctx, carrier.DirectoryInterval)
 	}
 }
 
