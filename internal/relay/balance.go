@@ -81,8 +81,11 @@ func (r *Relay) moveDevice(j *job, sibling *record.Endpoint, interval time.Durat
 	r.answerDevice(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerRelay, Relay: sibling})
 }
 
-// measureOwnSlots follows a binding. A relay without a free slot costs its job a wait, or a further transfer.
+// measureOwnSlots follows a binding. A relay costs its job its pauses, and without a free slot a wait or a further transfer.
 func (r *Relay) measureOwnSlots(j *job) {
+	if delay := r.pauses.estimateDelay(); delay > 0 {
+		r.recordDelay(r.Directory.lastID, 0, delay)
+	}
 	if own := j.findRun(r.Directory.key); own == nil {
 		r.recordDelay(r.Directory.lastID, 0, r.hedger.inputLag.mean)
 	} else if own.wait > 0 {

@@ -132,3 +132,17 @@ func TestJobOutwaitsFullLinksForASecond(t *testing.T) {
 		require.Less(t, j.answeredAt-j.submittedAt, 1400*time.Millisecond)
 	}
 }
+
+func TestPausesOfTheMachineCountInItsReplies(t *testing.T) {
+	r := newLinkTest(t)
+	for _, step := range []struct{ lateTimerDelay, expected time.Duration }{{40 * time.Millisecond, 30 * time.Millisecond}, {0, 0}} {
+		for range 50 {
+			for _, delay := range []time.Duration{0, 0, step.lateTimerDelay, 0} {
+				r.RecordTimerDelay(delay)
+			}
+		}
+		offer, reply := r.offerInput(1, largeInputBytes)
+		require.InDelta(t, step.expected.Microseconds(), reply.LinkWaitUs, 1000)
+		r.HandleEnd(r.now, offer.RequestDigest)
+	}
+}

@@ -84,6 +84,7 @@ type Relay struct {
 
 	link      linkMeter
 	sendQueue sendQueue
+	pauses    pauseMeter
 }
 
 // Stats counts a Relay's events.

@@ -107,7 +107,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	if needsLink {
 		var linkWait time.Duration
 		linkWait, isLinkFull = p.relay.link.estimateWait(now, offer.Request, directory)
-		reply.LinkWaitUs = uint32(min(linkWait, maxQueueWait).Microseconds())
+		reply.LinkWaitUs = uint32(min(linkWait+p.relay.pauses.estimateDelay(), maxQueueWait).Microseconds())
 	}
 	switch {
 	case self == nil || !slices.Contains(offer.Replicas, self.Worker) || known == nil && !canRun:

@@ -62,7 +62,7 @@ type PeerMessage struct {
 	Verdict          Verdict
 	RunCount, WaitMs uint32
 	HasInput         bool
-	// LinkWaitUs is how much later than on an idle link a streamed input would arrive.
+	// LinkWaitUs is how much later than on an idle link, and without pauses of the machine, a streamed input would arrive.
 	LinkWaitUs uint32
 	// Vote belongs to PeerVote.
 	Vote *payload.Vote

@@ -18,10 +18,12 @@ func (w *worker) scheduleHeartbeatLocked() {
 		return
 	}
 	w.heartbeat.isScheduled = true
+	dueAt := time.Now().Add(seatlink.HeartbeatInterval)
 	time.AfterFunc(seatlink.HeartbeatInterval, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.heartbeat.isScheduled = false
+		w.replica.RecordTimerDelay(time.Since(dueAt))
 		for _, t := range w.tasks {
 			w.reportInputLocked(t)
 			w.reportRetriedFaultLocked(t)

@@ -65,7 +65,9 @@ func (w *worker) scheduleHeartbeat() {
 		return
 	}
 	w.isHeartbeatScheduled = true
+	dueAt := w.getUptime() + seatlink.HeartbeatInterval
 	w.schedule(seatlink.HeartbeatInterval, func() {
+		w.replica.RecordTimerDelay(w.getUptime() - dueAt)
 		for _, t := range slices.Clone(w.tasks) {
 			if t.isListed && t.input == nil && t.keptUntil == 0 && !t.isReportedPending && !t.isInherited && t.isRelay(w.publicKey) && w.getUptime()-t.assignedAt >= pendingReportAge {
 				t.isReportedPending = true
