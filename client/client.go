@@ -9,7 +9,7 @@
 //     to a lower ID, which excludes its former one.
 //   - Each seat gets a device's unacked requests in order. New ones go to one seat; after a failover the
 //     earlier seats keep theirs, and may still answer.
-//   - A job has no goroutine and no timer. Each shard has one lock, one timer and one stream per seat,
+//   - A job has no goroutine, and a timer only at the seats. Each shard has one lock and one stream per seat or relay,
 //     and signs, verifies, does I/O and calls observers outside that lock.
 package client
 
@@ -37,9 +37,6 @@ import (
 const (
 	// handshakeTimeout bounds the TLS handshake with a seat.
 	handshakeTimeout = 10 * time.Second
-	// streamIdleTimeout closes a stream that has had no subscription for this long. It is below the seat's own
-	// timeout, and far above the interval between the jobs of the port's least active devices.
-	streamIdleTimeout = 4 * time.Minute
 	// readIdleTimeout closes a connection for unary reads, which costs a seat three times as much memory.
 	readIdleTimeout = time.Minute
 	// readSilenceTimeout closes such a connection if a ping has had no effect for readTimeout.
@@ -69,7 +66,7 @@ type Options struct {
 	// Verifier lets the clients of one process check each seat signature once instead of once each.
 	// If it is nil or was made from another manifest value, the Client makes its own.
 	Verifier *certificate.Verifier
-	// Logger gets a line when a seat is avoided or restored. The default discards it.
+	// Logger gets a line when a seat is avoided. The default discards it.
 	Logger *slog.Logger
 	// Tracer, if set, gets the steps of sampled jobs.
 	Tracer Tracer
@@ -105,7 +102,6 @@ type Client struct {
 	options  Options
 	network  transport.Network
 	verifier *certificate.Verifier
-	health   *seatHealth
 	recorder *jobtrace.Recorder
 	shards   []*shard
 	// readers, by seat, return the clients of the unary reads. Each takes 18 KB, and a device that has a relay needs none.
@@ -113,8 +109,10 @@ type Client struct {
 	readSlots [record.OwnerCount]chan struct{}
 	// receivedBytes counts what each seat has sent on its connections for unary calls.
 	receivedBytes [record.OwnerCount]atomic.Int64
-	headPolls     *headPollWindow
-	startTime     time.Time
+	readWindow    readWindow
+	// avoidedUntil is how long each seat is the last choice.
+	avoidedUntil [record.OwnerCount]atomic.Int64
+	startTime    time.Time
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -158,11 +156,11 @@ func New(m *manifest.Manifest, options Options) *Client {
 	}
 	c := &Client{
 		manifest: m, options: options, verifier: options.Verifier,
-		startTime: time.Now(), headPolls: newHeadPollWindow(), devices: map[record.DeviceID]*Device{},
+		startTime: time.Now(), devices: map[record.DeviceID]*Device{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.network, c.recorder = measuringNetwork{client: c}, jobtrace.NewRecorder(options.Tracer, 0)
-	c.health = &seatHealth{manifest: m, logger: options.Logger, roundTrip: &c.roundTrip}
+	c.readWindow.freed.L = &c.readWindow.mutex
 	for seat := range record.Owner(record.OwnerCount) {
 		c.readers[seat] = sync.OnceValue(func() serviceClient { return newServiceClient(m.Owners[seat].SeatAddress, c.newTransport(seat)) })
 		c.readSlots[seat] = make(chan struct{}, maxConcurrentReads)
@@ -259,7 +257,7 @@ func (c *Client) addDevice(identity Identity, directory *outboxDirectory) (*Devi
 		return nil, fmt.Errorf("device %s is already open in this client; share its Device", id.Name)
 	}
 	index := len(c.devices)
-	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory, window: maxWindow}
+	device := &Device{shard: c.shards[index%len(c.shards)], identity: identity, id: id, directory: directory}
 	device.route, device.outboxLock = newRoute(id.Owner), make(chan struct{}, 1)
 	if device.deadline.target = device; directory != nil {
 		device.sharedJobs = sharedJobs{lastStored: new(outbox), proxies: map[uint64]*Handle{}}

@@ -44,13 +44,13 @@ type Device struct {
 	// ackedDigests holds the requests that were acked since this process last stored the directory's state.
 	ackedDigests []record.Digest
 	// unacked starts at the oldest request without an ack. Its first sentCount went to seat.
-	unacked           []*Handle
-	sentCount, window int
+	unacked   []*Handle
+	sentCount int
+	// sentLimit bounds sentCount after a refusal, and grows with each ack. It is otherwise 0.
+	sentLimit int
 	// awaitsTurn is true while the device is in the queue of its sendWindow.
 	awaitsTurn bool
-	// resumeWindow is the window after the first ack that follows a refusal, or 0.
-	resumeWindow int
-	openCount    int
+	openCount  int
 	// resumed holds the jobs taken over from dead processes, until Resume returns them. Only those takeovers bound it.
 	resumed []*Handle
 	// changedJobs wait for storeChangedJobs. It is nil unless a goroutine is about to call that.
@@ -60,7 +60,6 @@ type Device struct {
 
 	state       sendState
 	seat        record.Owner
-	movedAt     time.Duration
 	attempt     attempt
 	lastRefusal *hint
 	deadline    deadline
@@ -366,7 +365,7 @@ func (d *Device) appendEntry(stored *outbox, h *Handle, pinnedSequence uint64) e
 func (d *Device) SyncHead(ctx context.Context) error { return d.syncHead(ctx, record.Quorum) }
 
 func (d *Device) syncHead(ctx context.Context, minSeatCount int) error {
-	releaseSlot := d.shard.client.acquireHeadPollSlot(ctx)
+	releaseSlot := d.shard.client.acquireReadWindow(ctx, record.OwnerCount*proofBytes)
 	newest, _, err := d.shard.client.pollHead(ctx, d.identity, d.id, minSeatCount)
 	if releaseSlot(err == nil); err != nil {
 		return fmt.Errorf("asking for the head of device %s: %w", d.id.Name, err)

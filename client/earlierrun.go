@@ -192,7 +192,7 @@ func (s *runSearch) prefetchAcks(first, last uint64) {
 		if _, isCached := s.acks.Load(sequence); isCached {
 			continue
 		}
-		releaseSlot, hedgeDelay := c.acquireHeadPollSlot(c.ctx), prefetchHedgeDelay
+		releaseSlot, hedgeDelay := c.acquireReadWindow(c.ctx, proofBytes), prefetchHedgeDelay
 		if readCount.Add(1) <= 2 { // These fill no link. With one slot, a slow read overlaps the next.
 			hedgeDelay = silenceTimeout
 		}

@@ -57,6 +57,16 @@ func (c *Client) getEpochDownload() *epochDownload {
 	return nil
 }
 
+// waitForEpochDownload reports false if ctx ends first.
+func (c *Client) waitForEpochDownload(ctx context.Context) bool {
+	for download := c.getEpochDownload(); download != nil; download = c.getEpochDownload() {
+		if !waitForEnd(ctx, download.ctx) {
+			return false
+		}
+	}
+	return true
+}
+
 // startEpochPoll returns the poll that runs, or that began within maxAge, or else a new one.
 func (c *Client) startEpochPoll(maxAge time.Duration) *epochPoll {
 	c.mutex.Lock()
@@ -120,7 +130,7 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	// A proof that the poll has received, but not yet adopted, may retire the keys of the answer.
-	if download := c.getEpochDownload(); download != nil && !waitForEnd(ctx, download.ctx) {
+	if !c.waitForEpochDownload(ctx) {
 		return ctx.Err()
 	}
 	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
@@ -156,9 +166,7 @@ func (c *Client) fetchKernelVersions(ctx context.Context) {
 		defer endWait()
 		waitForEnd(ctx, wait)
 	}
-	if download := c.getEpochDownload(); download != nil {
-		waitForEnd(ctx, download.ctx)
-	}
+	c.waitForEpochDownload(ctx)
 }
 
 // startUpdate polls the seats in the background, unless the client did so recently.

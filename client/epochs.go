@@ -44,6 +44,7 @@ func (c *Client) recordDial(seat record.Owner, err error) {
 	c.mutex.Lock()
 	if c.unreachable = c.unreachable.withoutSeat(seat); err != nil {
 		c.unreachable = c.unreachable.withSeat(seat)
+		c.roundTrip.handshakes[seat].Store(0)
 	}
 	unreachableCount := c.unreachable.countSeats()
 	c.mutex.Unlock()

@@ -75,8 +75,10 @@ type Handle struct {
 	// acked and done are created on demand, and closed when WaitAck and Collect can return.
 	acked, done chan struct{}
 
-	collection collection
-	uploads    uploadState
+	// askedSeats holds the seats of the present round of collections.
+	askedSeats   seatSet
+	overdueCount int
+	uploads      uploadState
 	// relayed is nil unless the sender.Sender has the job.
 	relayed  *sender.Job
 	deadline deadline
@@ -188,10 +190,8 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	case h.device.state == stateRelaying && h.device.relay.IsWindowFull():
 		last = refusalOfFullWindow
 	case h.device.state == stateRelaying || h.isInWindow:
-	case h.device.getSendWindow().isFull():
-		last = refusalOfFullWindow
 	default:
-		last = refusalOfBusyUplink
+		last = refusalOfFallback
 	}
 	if last != nil {
 		refusal.RetryAfter, refusal.Reason = last.retryAfter, last.reason
@@ -263,7 +263,7 @@ func (h *Handle) endJob(result *Result, err error) {
 	if h.queueStore(); device.proxies[h.localID] == h {
 		delete(device.proxies, h.localID)
 	} else if !h.isProxy {
-		device.shard.cancelDeadline(&h.deadline)
+		h.deadline.cancel()
 		device.shard.cancelWatches(h)
 		h.cancelUploads()
 		delete(device.shard.ackedJobs, h)

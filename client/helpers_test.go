@@ -13,7 +13,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -34,18 +33,6 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
-}
-
-// expectFailureInAnyRun is knownbug.ExpectFailure for a check whose result varies with the client's jitter and the order of
-// goroutines. The bug counts as fixed once maxRunCount runs in a row are without a violation.
-func expectFailureInAnyRun(t *testing.T, bugID string, check func(f *fixture) error) {
-	t.Parallel()
-	const maxRunCount = 20
-	var violation error
-	for runCount := 0; runCount < maxRunCount && violation == nil; runCount++ {
-		synctest.Test(t, func(t *testing.T) { violation = check(newFixture(t)) })
-	}
-	knownbug.ExpectFailure(t, bugID, violation)
 }
 
 func newFixture(t *testing.T) *fixture {

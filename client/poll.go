@@ -106,7 +106,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 			if index > 0 && p.prefersFirstSeat {
 				select {
 				case <-askOthers:
-				case <-time.After(c.health.getAckTimeout(p.seats[0], c.getTime()) + p.extraHedgeDelay):
+				case <-time.After(c.getSeatTimeout() + p.extraHedgeDelay):
 				case <-ctx.Done():
 					return
 				}
@@ -338,15 +338,4 @@ func (p *poll[T]) explainReplies(ctx context.Context, replies []reply[T]) error 
 	}
 	refusal.Reason = fmt.Sprintf("%v: %d of %d seats gave a definite answer, and one without proof needs %d that agree%s", ErrInconclusive, answerCount, len(p.seats), p.getQuorum(), detail)
 	return refusal
-}
-
-// listSeats returns the seats that a read by a principal of owner asks, the most trusted first.
-func (c *Client) listSeats(owner record.Owner) []record.Owner {
-	order := newRoute(owner % record.OwnerCount)
-	var seats []record.Owner
-	for listed := seatSet(0); listed != allSeats; {
-		seat, _ := c.health.chooseSeat(&order, listed, false, c.getTime())
-		seats, listed = append(seats, seat), listed.withSeat(seat)
-	}
-	return seats
 }

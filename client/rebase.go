@@ -55,7 +55,7 @@ type rebaseCause struct {
 func (d *Device) pollHeadInWindow(isRepeated bool) (newest head, heads []statedHead, err error) {
 	c := d.shard.client
 	for timeout := rebaseTimeout; ; timeout *= 2 {
-		releaseSlot := c.acquireHeadPollSlot(c.ctx)
+		releaseSlot := c.acquireReadWindow(c.ctx, record.OwnerCount*proofBytes)
 		ctx, cancel := c.withTimeout(c.ctx, timeout)
 		newest, heads, err = c.fetchHead(ctx, d.identity, d.id)
 		isUnanswered := err != nil && len(heads) == 0 && ctx.Err() != nil

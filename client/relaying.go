@@ -142,7 +142,7 @@ func (p *relayPool) performEffects() {
 		}
 	}
 	// An early timer costs less than moving it for each job.
-	if dueAt := p.GetNextDeadline(); dueAt != 0 && (p.deadline.position == 0 || dueAt < p.deadline.at) {
+	if dueAt := p.GetNextDeadline(); dueAt != 0 && (p.deadline.at == 0 || dueAt < p.deadline.at) {
 		s.scheduleDeadline(&p.deadline, max(dueAt-s.now, 1))
 	}
 }
@@ -177,13 +177,6 @@ func (c *Client) isEpochCurrent() (isStated bool) {
 		s.mutex.Unlock()
 	}
 	return isStated && newest <= c.GetManifest().Epoch
-}
-
-// hasRelayLinks takes the mutex.
-func (s *shard) hasRelayLinks() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.relayPools[:], func(pool *relayPool) bool { return len(pool.listLinks()) > 0 })
 }
 
 // listLinks accepts a nil pool.
@@ -228,9 +221,10 @@ func (d *Device) leaveRelays() {
 
 // escalateToSeats starts the wait that an ack from a seat starts. If a relay has the input, the offers wait until the outcome is overdue.
 func (h *Handle) escalateToSeats() {
-	if h.uploads.relayHoldsInput = h.relayed.IsDelivered(); !h.uploads.relayHoldsInput {
+	if h.uploads.isDelivered = h.relayed.IsDelivered(); !h.uploads.isDelivered {
 		h.startOffers()
 	}
+	h.overdueCount++
 	h.collectElsewhere()
 	h.device.shard.scheduleDeadline(&h.deadline, overdueInterval)
 }
@@ -265,7 +259,6 @@ func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
 		h.addReplicas(answer.Extension)
 	case answer.Kind == deviceprotocol.AnswerOutcome && isProven && h.ack != nil:
 		pool.HandleOutcome(now, h.relayed)
-		h.recordOutcomeDelay(answer.Certificate)
 		h.endJob(newResult(answer.Certificate), nil)
 	case answer.Kind == deviceprotocol.AnswerRelay:
 		for _, relay := range s.client.filterRelays(d.id.Owner, []record.Endpoint{*answer.Relay}) {
@@ -297,13 +290,9 @@ func (h *Handle) handleRelayRefusal(reason string, retryAfter time.Duration) {
 
 func (h *Handle) acceptRelayedAck(ack *record.Ack) {
 	d, s := h.device, h.device.shard
-	s.stats.Acks++
 	s.stats.RelayedAcks++
-	d.head.raiseTo(head{h.request.JobID.Sequence, h.digest})
 	d.getRelayPool().HandleAck(s.getSenderTime(), h.relayed)
-	if h.acceptAck(ack); h == d.unacked[0] {
-		d.advanceOutbox()
-	}
+	d.recordAck(h, ack)
 }
 
 // restoreRelays takes those of an earlier process, whose addresses an amendment may have excluded since. It takes the mutex.

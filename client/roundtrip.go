@@ -1,14 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -20,88 +20,57 @@ const (
 	maxRoundTrip = 3 * time.Second
 	// coldRoundTrips is the time to the first answer on a new connection: TCP, TLS and the message.
 	coldRoundTrips = 3
-	// remeasureInterval is the shortest time between two calls of remeasureRoundTrip that dial.
-	remeasureInterval = 10 * time.Second
+	// A seat's timeout is timeoutMargin plus twice the recent peak of the ack delays, or initialTimeout before the first ack.
+	timeoutMargin  = 30 * time.Millisecond
+	initialTimeout = 250 * time.Millisecond
+	// That peak falls with the time constant peakDecayTime, but by at most maxPeakDecay for each ack.
+	peakDecayTime = 2 * time.Second
+	maxPeakDecay  = 0.125
+	// An honest seat answers a submission within silenceTimeout.
+	silenceTimeout = 1300 * time.Millisecond
 )
 
-type roundTripSample struct {
-	seat     record.Owner
-	duration time.Duration
-}
-
-// roundTripEstimate is the round trip of the device's own link: the shortest of the newest TLS
-// handshakes with record.VoteQuorum seats, one of which is honest. An answer includes the log's
-// latency, so it can only lower a sample, and a stall of the log lengthens no timeout.
+// roundTripEstimate holds all that a client measures for its timeouts at the seats.
 type roundTripEstimate struct {
-	// shortest is the minimum of samples, or 0. answerDelay is the latency of the newest ack.
-	shortest, answerDelay atomic.Int64
-
-	mutex       sync.Mutex
-	samples     []roundTripSample // oldest first; guarded by mutex
-	remeasureAt time.Duration     // guarded by mutex
+	// handshakes holds the round trip of each seat's newest TLS handshake, or 0.
+	handshakes [record.OwnerCount]atomic.Int64
+	// ackDelay is the peak, which includes the latency of the log and the queue of a full link. ackedAt is the time of its last change.
+	ackDelay, ackedAt atomic.Int64
 }
 
-// get returns 0 before the first handshake.
-func (e *roundTripEstimate) get() time.Duration { return time.Duration(e.shortest.Load()) }
-
-// getUnderLoad also covers the queue of a full uplink, which the newest request has just passed.
-func (e *roundTripEstimate) getUnderLoad() time.Duration {
-	return time.Duration(max(e.shortest.Load(), e.answerDelay.Load()))
-}
-
-func (e *roundTripEstimate) addHandshake(seat record.Owner, duration time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.samples = slices.DeleteFunc(e.samples, func(sample roundTripSample) bool { return sample.seat == seat })
-	e.samples = append(e.samples[max(0, len(e.samples)-record.MaxFaultyOwners):], roundTripSample{seat, duration})
-	e.updateShortest(maxRoundTrip)
+// get returns the shortest of the handshakes, which a liar cannot raise beside an honest seat, or 0.
+func (e *roundTripEstimate) get() (shortest time.Duration) {
+	for seat := range e.handshakes {
+		if sample := time.Duration(e.handshakes[seat].Load()); sample != 0 {
+			shortest = min(sample, cmp.Or(shortest, maxRoundTrip))
+		}
+	}
+	return shortest
 }
 
 // seed takes the round trip to a relay of owner, unless a seat's is known.
 func (e *roundTripEstimate) seed(owner record.Owner, duration time.Duration) {
 	if e.get() == 0 {
-		e.addHandshake(owner, duration)
+		e.handshakes[owner].Store(int64(duration))
 	}
 }
 
-func (e *roundTripEstimate) addAnswer(delay time.Duration) {
-	e.answerDelay.Store(int64(min(delay, maxRoundTrip)))
-	if delay < e.get() {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.updateShortest(delay)
+// addAck may lose a concurrent sample.
+func (e *roundTripEstimate) addAck(seat record.Owner, sentAt, now time.Duration) {
+	delay, decay := min(max(now-sentAt, 1), maxRoundTrip), float64(max(int64(now)-e.ackedAt.Swap(int64(now)), 0))/float64(peakDecayTime)
+	if e.ackDelay.Store(max(int64(delay), int64(float64(e.ackDelay.Load())*(1-min(decay, maxPeakDecay))))); delay < e.get() {
+		e.handshakes[seat].Store(int64(delay))
+		e.ackDelay.Store(int64(delay)) // The link has become faster.
 	}
 }
 
-// updateShortest lowers the samples to at most limit. The caller holds mutex.
-func (e *roundTripEstimate) updateShortest(limit time.Duration) {
-	shortest := limit
-	for index := range e.samples {
-		e.samples[index].duration = min(e.samples[index].duration, limit)
-		shortest = min(shortest, e.samples[index].duration)
+// getSeatTimeout returns how long the client waits for one seat before it asks another too.
+func (c *Client) getSeatTimeout() time.Duration {
+	timeout := initialTimeout
+	if ackDelay := time.Duration(c.roundTrip.ackDelay.Load()); ackDelay != 0 {
+		timeout = timeoutMargin + 2*ackDelay
 	}
-	e.shortest.Store(int64(shortest))
-}
-
-// remeasureRoundTrip makes new handshakes, because the round trip may have grown under open connections.
-// The caller holds the shard's mutex.
-func (s *shard) remeasureRoundTrip() {
-	c := s.client
-	c.roundTrip.mutex.Lock()
-	defer c.roundTrip.mutex.Unlock()
-	if s.now < c.roundTrip.remeasureAt {
-		return
-	}
-	c.roundTrip.remeasureAt = s.now + remeasureInterval
-	for seat, target := range s.links {
-		if target.connectedAt != 0 {
-			s.startGoroutine(func() {
-				if stream, err := c.dialSeat(c.ctx, record.Owner(seat), deviceprotocol.FrameProtocol); err == nil {
-					_ = stream.Close()
-				}
-			})
-		}
-	}
+	return timeout + coldRoundTrips*c.roundTrip.get()
 }
 
 // withTimeout returns a context that ends after base plus coldRoundTrips, as measured when base has passed.
@@ -117,6 +86,9 @@ func (c *Client) withTimeout(ctx context.Context, base time.Duration) (context.C
 	}
 }
 
+// addJitter returns a random duration from 1 to 1.5 times duration.
+func addJitter(duration time.Duration) time.Duration { return duration + rand.N(duration/2+1) }
+
 // measuringNetwork adapts Options.Dialer, and times the handshakes with seats. The client never listens.
 type measuringNetwork struct {
 	transport.TCP
@@ -129,27 +101,28 @@ func (n measuringNetwork) Dial(ctx context.Context, address string) (net.Conn, e
 	if err != nil || seat < 0 {
 		return socket, err
 	}
-	return &measuredSocket{Conn: socket, client: n.client, seat: record.Owner(seat), connectedAt: n.client.getTime()}, nil
+	return &measuredSocket{Conn: socket, sample: &n.client.roundTrip.handshakes[seat], connectedAt: time.Now()}, nil
 }
 
 // GetRoundTrip is what transport.GetRoundTrip returns, for the timeouts of dials and uploads.
-func (n measuringNetwork) GetRoundTrip() time.Duration { return n.client.roundTrip.getUnderLoad() }
+func (n measuringNetwork) GetRoundTrip() time.Duration {
+	return max(n.client.roundTrip.get(), time.Duration(n.client.roundTrip.ackDelay.Load()))
+}
 
 // measuredSocket times the seat's first bytes, which answer the TLS ClientHello. The TCP handshake
 // would only measure the distance to a proxy.
 type measuredSocket struct {
 	net.Conn
-	client      *Client
-	seat        record.Owner
-	connectedAt time.Duration
-	measured    bool // TLS serializes the calls of Read.
+	// sample is nil once it is stored. TLS serializes the calls of Read.
+	sample      *atomic.Int64
+	connectedAt time.Time
 }
 
 func (s *measuredSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
-	if !s.measured && byteCount > 0 {
-		s.measured = true
-		s.client.roundTrip.addHandshake(s.seat, s.client.getTime()-s.connectedAt)
+	if s.sample != nil && byteCount > 0 {
+		s.sample.Store(int64(max(time.Since(s.connectedAt), 1)))
+		s.sample = nil
 	}
 	return byteCount, err
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/client"
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -78,12 +77,12 @@ func TestBacklogOfANearbyDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
 }
 
 func TestBacklogOfADistantDirectoryFillsTheCheckpointsOfASlowLog(t *testing.T) {
-	expectFailureInAnyRun(t, "N41-4", func(f *fixture) error { return f.resumeBesideSlowLog(150 * time.Millisecond) })
+	runWithFixture(t, func(t *testing.T, f *fixture) { require.NoError(t, f.resumeBesideSlowLog(150*time.Millisecond)) })
 }
 
 func TestSmallBacklogInMemoryDoesNotFailOnASlowLink(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
-		knownbug.ExpectFailure(t, "N37-4", f.runSmallBacklog(f.newDevice(f.newClientOnSlowLink(time.Second), 0, "camera")))
+		require.NoError(t, f.runSmallBacklog(f.newDevice(f.newClientOnSlowLink(time.Second), 0, "camera")))
 	})
 }
 

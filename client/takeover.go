@@ -172,7 +172,6 @@ func (h *Handle) setInput(input []byte) {
 		return
 	}
 	if h.input, h.isInputUnread = input, false; h.ack != nil {
-		h.scheduleOutcomeTimeout()
 		h.startUpload()
 	}
 }

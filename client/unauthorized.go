@@ -13,9 +13,8 @@ import (
 // handles, because a seat may yet log them.
 func (d *Device) failUnauthorized() {
 	s, err := d.shard, d.describeUnauthorized()
-	d.state, d.window, d.resumeWindow = stateUnauthorized, 1, max(d.resumeWindow, d.window)
+	d.state, d.sentLimit = stateUnauthorized, 1
 	d.stopSending()
-	d.attempt.backoffStartedAt = s.now + maxRetryDelay
 	s.scheduleDeadline(&d.deadline, addJitter(maxRetryDelay))
 	for index, h := range d.unacked {
 		switch {

@@ -67,21 +67,10 @@ func TestStalledWorkersGetInputAfterTheyResume(t *testing.T) {
 	}
 }
 
-func TestReofferWaitsWhileOtherJobsAreAsLate(t *testing.T) {
+func TestLateJobCostsOneFurtherCopyForEachReplica(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		device := f.newDevice(f.client, 0, "camera")
-		runLateJob := func(delay time.Duration) {
-			job := f.newJob()
-			job.Cost = delay
-			tracked := f.startJob(device, job)
-			f.getEntrySeat(tracked)
-			f.Log.SetStalled(true)
-			time.Sleep(2 * delay)
-			f.Log.SetStalled(false)
-			f.collectJob(tracked.handle, job)
-		}
-		runLateJob(900 * time.Millisecond)
-		runLateJob(1700 * time.Millisecond)
-		require.EqualValues(t, 2, f.client.GetStats().Uploads)
+		f.Log.SetRunDelay(20 * time.Second)
+		f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob())
+		require.EqualValues(t, 3, f.client.GetStats().Uploads)
 	})
 }

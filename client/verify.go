@@ -5,12 +5,38 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// chunkSize is the number of items that one goroutine signs or verifies, about 0.5 ms of work.
+const chunkSize = 32
+
+// runInChunks calls process for each index below count. It spreads a large batch, such as that of a
+// failover, over several cores.
+func runInChunks(count int, process func(index int)) {
+	processChunk := func(start int) {
+		for index := start; index < min(start+chunkSize, count); index++ {
+			process(index)
+		}
+	}
+	var group sync.WaitGroup
+	for start := chunkSize; start < count; start += chunkSize {
+		group.Go(func() { processChunk(start) })
+	}
+	processChunk(0)
+	group.Wait()
+}
+
+// subject is the request that an answer's tag stood for when the answer arrived.
+type subject struct {
+	request *record.Request
+	digest  record.Digest
+}
 
 // verifyAnswers is verifyAnswer for each answer whose subject has a request.
 func (c *Client) verifyAnswers(answers []deviceprotocol.Answer, subjects []subject) error {

@@ -19,7 +19,7 @@ func TestBacklogStaysInTheOutboxesAndIsRefusedInTime(t *testing.T) {
 		f.Log.SetStalled(true)
 		jobs := f.startLoad(devices, 2000, 0)
 		time.Sleep(100 * time.Millisecond)
-		require.LessOrEqual(t, f.client.GetStats().Submissions, uint64(256), "128 for each of two shards")
+		require.LessOrEqual(t, f.client.GetStats().Submissions, uint64(256))
 
 		// No seat refuses, as when it is the client that cannot keep up.
 		time.Sleep(1200 * time.Millisecond)
@@ -64,7 +64,7 @@ func TestDevicesThatGetNoAckLeaveTheWindowToOthers(t *testing.T) {
 	})
 }
 
-func TestBusyDeviceRetriesWhileIdleOnesUseUpTheBudget(t *testing.T) {
+func TestBusyDeviceRetriesBesideManyRefusedOnes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		devices := f.newDevices(1500)
 		f.setAllVerdicts(intake.Verdict{Code: intake.Refused, RetryAfter: 100 * time.Millisecond})
@@ -73,6 +73,6 @@ func TestBusyDeviceRetriesWhileIdleOnesUseUpTheBudget(t *testing.T) {
 		backlog := f.startLoad(devices[:1], 100, 0)
 		time.Sleep(2 * time.Second)
 		refusals, _ := backlog[0].listEvents(client.EventRefusal)
-		require.GreaterOrEqual(t, len(refusals), 13, "one for each retry-after, with at most half as much jitter")
+		require.GreaterOrEqual(t, len(refusals), 4, "the first, and those after 100, 200 and 400 ms with their jitter")
 	})
 }

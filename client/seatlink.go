@@ -11,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
@@ -19,10 +20,13 @@ import (
 const (
 	// redialDelay separates the connection attempts of one link.
 	redialDelay = 50 * time.Millisecond
-	// chunkSize is the number of items that one goroutine signs or verifies, about 0.5 ms of work.
-	chunkSize = 32
-	// idleTickLimit is the number of checks in streamIdleTimeout.
-	idleTickLimit = 8
+	// A stream is replaced if it has been silent for streamSilenceTimeout after a query, and a job is late. A seat answers a collection
+	// only once the job has ended, so nothing else reveals a dead connection, as after a change of the device's address.
+	streamSilenceTimeout = 8 * time.Second
+	// streamIdleTimeout closes a stream without subscriptions. It is below the seat's own timeout. A client that has used a relay
+	// waits only for the first of the idleCheckCount checks.
+	idleCheckCount    = 8
+	streamIdleTimeout = 4 * time.Minute
 	// maxQueuedQueries breaks a stream whose seat has stopped reading.
 	maxQueuedQueries = 1 << 18
 )
@@ -31,16 +35,14 @@ var (
 	errIdle       = errors.New("stream is idle")
 	errNotReading = errors.New("seat does not read its stream")
 	errSilent     = errors.New("seat is silent")
-	errReplaced   = errors.New("stream is replaced")
 )
 
 // outgoingQuery is a query before it is signed. Nothing that it points to changes.
 type outgoingQuery struct {
-	kind      deviceprotocol.QueryKind
-	tag       uint32
-	device    *Device
-	request   *record.Request
-	digest    record.Digest
+	kind   deviceprotocol.QueryKind
+	tag    uint32
+	device *Device
+	subject
 	ackHeight uint64
 }
 
@@ -49,52 +51,88 @@ type outgoingQuery struct {
 type link struct {
 	shard *shard
 	seat  record.Owner
-	wake  chan struct{}
 
 	// The rest is guarded by shard.mutex.
 	jobs    map[uint32]*Handle // by tag
 	lastTag uint32
 	queue   []outgoingQuery
-	// abort is set while a goroutine runs the stream, and ends that stream.
-	abort context.CancelCauseFunc
-	// connectedAt is 0 while there is no connection.
-	connectedAt time.Duration
-	redialAt    time.Duration
-	// awaitingSince is when the first submission since the seat's last message was queued, or 0.
-	awaitingSince time.Duration
-	// quietSince is when the stream began to wait for the seat's next frame, or 0 if it does not wait for one.
-	quietSince time.Duration
-	// isUnresponsive is set when the seat has sent nothing from a submission until another seat's ack of it,
-	// and cleared by its next message or handshake.
-	isUnresponsive bool
-	// provenHeight is the highest checkpoint that the seat has delivered, and provenAt when it first did.
-	provenHeight uint64
-	provenAt     time.Duration
+	// abort and wake are set while a goroutine runs the stream, and stream once that has connected.
+	abort    context.CancelCauseFunc
+	wake     chan struct{}
+	stream   *transport.Conn
+	redialAt time.Duration
+	// silentSince is the time of the first query since the stream had readCount, or 0.
+	silentSince time.Duration
+	readCount   uint64
 }
 
-// excuseLag reports whether the seat may be only a moment behind another that has just delivered a proof
-// at height. A seat that withholds the proof has passed that height, or has stopped. A stall of the log
-// looks like such a stop to all open jobs at once, so only the first of them gets false.
-func (l *link) excuseLag(height uint64) bool {
-	const maxLagHeights = 8
-	s := l.shard
-	return l.provenHeight <= height && height <= l.provenHeight+maxLagHeights &&
-		(s.now-l.provenAt < timeoutMargin || !s.client.health.recordSilence(l.seat, s.now))
+// watch is a job's subscription at one seat.
+type watch struct {
+	// tag is 0 if there is no subscription.
+	tag    uint32
+	sentAt time.Duration
 }
 
-// queueQuery is called with the shard's mutex held.
-func (l *link) queueQuery(query outgoingQuery) {
-	if l.shard.closed {
-		return
+// subscribe submits an unacked job to seat, or asks seat for the outcome of an acked one. Like the methods up to
+// dropSilentStreams, it is called with the shard's mutex held.
+func (h *Handle) subscribe(seat record.Owner) {
+	h.cancelWatch(seat)
+	s, l := h.device.shard, &h.device.shard.links[seat]
+	if l.lastTag = max(l.lastTag+1, 1); l.jobs == nil {
+		l.jobs = map[uint32]*Handle{}
 	}
-	l.queue = append(l.queue, query)
+	h.watches[seat], l.jobs[l.lastTag] = watch{l.lastTag, s.now}, h
+	query := outgoingQuery{kind: deviceprotocol.QuerySubmit, tag: l.lastTag, device: h.device, subject: subject{h.request, h.digest}}
+	if h.ack != nil {
+		query.kind, query.ackHeight = deviceprotocol.QueryCollect, h.ack.Checkpoint.Checkpoint.Height
+		s.stats.Collections++
+	} else {
+		h.recordStep(jobtrace.RequestSent)
+	}
+	if !l.isSilent() {
+		l.silentSince = s.now
+	}
+	l.queueQuery(query)
+}
+
+func (h *Handle) listWatchedSeats() (watched seatSet) {
+	for seat := range record.Owner(record.OwnerCount) {
+		if h.watches[seat].tag != 0 {
+			watched = watched.withSeat(seat)
+		}
+	}
+	return watched
+}
+
+// forgetWatch drops a subscription that the seat has ended.
+func (h *Handle) forgetWatch(seat record.Owner) {
+	delete(h.device.shard.links[seat].jobs, h.watches[seat].tag)
+	h.watches[seat] = watch{}
+}
+
+func (h *Handle) cancelWatch(seat record.Owner) {
+	if tag := h.watches[seat].tag; tag != 0 {
+		h.forgetWatch(seat)
+		h.device.shard.links[seat].queueQuery(outgoingQuery{kind: deviceprotocol.QueryCancel, tag: tag})
+	}
+}
+
+func (s *shard) cancelWatches(h *Handle) {
+	h.finishRelayedJob()
+	for seat := range record.Owner(record.OwnerCount) {
+		h.cancelWatch(seat)
+	}
+}
+
+func (l *link) queueQuery(query outgoingQuery) {
 	if l.abort == nil {
 		var ctx context.Context
 		ctx, l.abort = context.WithCancelCause(l.shard.client.ctx)
+		l.wake = make(chan struct{}, 1)
 		delay := l.redialAt - l.shard.now
 		l.shard.startGoroutine(func() { l.handleDisconnect(l.runStream(ctx, delay)) })
 	}
-	if len(l.queue) > maxQueuedQueries {
+	if l.queue = append(l.queue, query); len(l.queue) > maxQueuedQueries {
 		l.abort(errNotReading)
 	}
 	select {
@@ -103,10 +141,27 @@ func (l *link) queueQuery(query outgoingQuery) {
 	}
 }
 
+// isSilent reports whether a query has been followed by no byte from the seat.
+func (l *link) isSilent() bool {
+	if l.stream != nil && l.stream.GetReadCount() != l.readCount {
+		l.readCount, l.silentSince = l.stream.GetReadCount(), 0
+	}
+	return l.silentSince != 0
+}
+
+func (s *shard) dropSilentStreams() {
+	for seat := range s.links {
+		if l := &s.links[seat]; l.stream != nil && l.isSilent() && s.now-l.silentSince >= streamSilenceTimeout+coldRoundTrips*s.client.roundTrip.get() {
+			l.abort(errSilent)
+		}
+	}
+}
+
 // runStream connects after delay, and returns why the stream ended.
 func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	c := l.shard.client
-	if !precisetimer.SleepUnlessCanceled(ctx, delay) {
+	// During a download of amendments no ack could be verified, and its deadline would run.
+	if !precisetimer.SleepUnlessCanceled(ctx, delay) || !c.waitForEpochDownload(ctx) {
 		return ctx.Err()
 	}
 	c.refreshEpoch()
@@ -118,7 +173,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	l.shard.mutex.Lock()
-	l.connectedAt, l.isUnresponsive = max(c.getTime(), 1), false
+	l.stream, l.readCount = stream, stream.GetReadCount()
 	l.shard.mutex.Unlock()
 
 	var receiver sync.WaitGroup
@@ -129,21 +184,24 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 }
 
 func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
-	idleTicker := time.NewTicker(streamIdleTimeout / idleTickLimit)
-	defer idleTicker.Stop()
 	var pending []outgoingQuery
 	var buffer []byte
-	for idleTickCount := 0; ; {
+	for idleCount := 0; ; {
 		l.shard.mutex.Lock()
 		pending, l.queue = l.queue, pending[:0]
 		// A query that was replaced or answered elsewhere while it waited is not worth a signature.
 		pending = slices.DeleteFunc(pending, func(query outgoingQuery) bool {
 			return query.kind != deviceprotocol.QueryCancel && l.jobs[query.tag] == nil
 		})
-		if len(l.jobs) > 0 || len(pending) > 0 {
-			idleTickCount = 0
+		for index := range pending {
+			if pending[index].kind == deviceprotocol.QuerySubmit {
+				l.shard.stats.Submissions++
+			}
 		}
-		l.shard.mutex.Unlock()
+		isIdle := len(l.jobs) == 0 && (idleCount >= idleCheckCount || idleCount > 0 && l.shard.stats.RelayedAcks > 0)
+		if l.shard.mutex.Unlock(); isIdle {
+			return errIdle
+		}
 		for chunk := range deviceprotocol.ChunkQueries(pending, func(query *outgoingQuery) *record.Request { return query.request }) {
 			batch := make(deviceprotocol.QueryBatch, len(chunk))
 			runInChunks(len(chunk), func(index int) { batch[index] = l.signQuery(&chunk[index]) })
@@ -155,30 +213,13 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		clear(pending)
 		select {
 		case <-l.wake:
+			idleCount = 0
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-idleTicker.C:
-			if idleTickCount++; idleTickCount == idleTickLimit || idleTickCount > 1 && l.shard.hasRelayLinks() {
-				return errIdle
-			}
+		case <-time.After(streamIdleTimeout / idleCheckCount):
+			idleCount++
 		}
 	}
-}
-
-// runInChunks calls process for each index below count. It spreads a large batch, such as that of a
-// failover, over several cores.
-func runInChunks(count int, process func(index int)) {
-	processChunk := func(start int) {
-		for index := start; index < min(start+chunkSize, count); index++ {
-			process(index)
-		}
-	}
-	var group sync.WaitGroup
-	for start := chunkSize; start < count; start += chunkSize {
-		group.Go(func() { processChunk(start) })
-	}
-	processChunk(0)
-	group.Wait()
 }
 
 func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
@@ -194,17 +235,11 @@ func (l *link) signQuery(outgoing *outgoingQuery) deviceprotocol.Query {
 	return query
 }
 
-// subject is the request that an answer's tag stood for when the answer arrived.
-type subject struct {
-	request *record.Request
-	digest  record.Digest
-}
-
 func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error {
 	seatKey, _ := stream.GetPeerKey()
 	var subjects []subject
 	for {
-		kind, message, err := l.receiveFrame(stream)
+		kind, message, err := stream.Receive(deviceprotocol.MaxResponseBytes)
 		if err != nil {
 			return err
 		} else if kind != deviceprotocol.FrameBatch {
@@ -229,32 +264,6 @@ func (l *link) receiveAnswers(ctx context.Context, stream *transport.Conn) error
 	}
 }
 
-// receiveFrame maintains quietSince, which excludes the time that a frame takes on a slow link.
-func (l *link) receiveFrame(stream *transport.Conn) (kind uint8, body []byte, err error) {
-	l.setQuietSince(max(l.shard.client.getTime(), 1))
-	kind, bodyBytes, err := stream.ReceiveHeader(deviceprotocol.MaxResponseBytes)
-	if l.setQuietSince(0); err != nil {
-		return 0, nil, err
-	}
-	body = make([]byte, bodyBytes)
-	return kind, body, stream.ReceiveBody(body)
-}
-
-func (l *link) setQuietSince(since time.Duration) {
-	l.shard.mutex.Lock()
-	defer l.shard.mutex.Unlock()
-	l.quietSince = since
-}
-
-// replaceQuietStream reconnects if the seat has sent nothing for timeout. A seat answers a collection only once the job has
-// ended, so nothing else reveals a dead connection, as after a change of the device's address. checkSilence covers submissions.
-// It is called with the shard's mutex held.
-func (l *link) replaceQuietStream(timeout time.Duration) {
-	if l.quietSince != 0 && l.awaitingSince == 0 && l.shard.now-l.quietSince >= timeout {
-		l.abort(errReplaced)
-	}
-}
-
 func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answer, subjects []subject) error {
 	known := l.shard.client.GetManifest()
 	err := l.shard.client.verifyAnswers(answers, subjects)
@@ -271,7 +280,6 @@ func (l *link) verifyAnswers(ctx context.Context, answers []deviceprotocol.Answe
 func (l *link) findSubjects(subjects []subject, answers []deviceprotocol.Answer) []subject {
 	l.shard.mutex.Lock()
 	defer l.shard.mutex.Unlock()
-	l.awaitingSince, l.isUnresponsive = 0, false
 	for index := range answers {
 		var current subject
 		if h := l.jobs[answers[index].Tag]; h != nil {
@@ -299,9 +307,6 @@ func (l *link) applyAnswers(answers []deviceprotocol.Answer, subjects []subject,
 		if h.ack == nil && (answer.Kind == deviceprotocol.AnswerExtension || answer.Kind == deviceprotocol.AnswerOutcome) {
 			return fmt.Errorf("%w: the seat withheld an ack", ErrInvalidProof)
 		}
-		if height := answer.GetHeight(); height > l.provenHeight {
-			l.provenHeight, l.provenAt = height, l.shard.now
-		}
 		h.applyAnswer(l.seat, answer)
 	}
 	return nil
@@ -314,7 +319,7 @@ func (l *link) handleDisconnect(err error) {
 	defer s.unlock()
 	l.abort(err)
 	jobs := l.jobs
-	l.jobs, l.queue, l.abort, l.connectedAt, l.awaitingSince, l.redialAt = map[uint32]*Handle{}, nil, nil, 0, 0, s.now+redialDelay
+	l.jobs, l.queue, l.abort, l.stream, l.silentSince, l.redialAt = nil, nil, nil, nil, 0, s.now+redialDelay
 	for _, h := range jobs {
 		h.watches[l.seat] = watch{}
 	}
@@ -324,17 +329,17 @@ func (l *link) handleDisconnect(err error) {
 	if errors.Is(err, ErrInvalidProof) {
 		s.client.invalidProofCount.Add(1)
 	}
-	isReplaced := errors.Is(err, errReplaced)
-	if !errors.Is(err, errIdle) && !isReplaced && s.client.health.avoidSeat(l.seat, err, s.now) {
-		s.failOverFromSeat(l.seat)
+	if !errors.Is(err, errIdle) && !errors.Is(err, errSilent) {
+		s.avoidSeat(l.seat, err)
 	}
 	// Devices that fail over to this same seat must not be moved again by their later jobs.
 	affected := map[*Device]struct{}{}
 	for _, h := range jobs {
-		if h.ack != nil && isReplaced {
-			s.subscribeJob(h, l.seat)
+		if h.ack != nil && errors.Is(err, errSilent) {
+			h.subscribe(l.seat)
 		} else if h.ack != nil {
-			h.leaveSeat(l.seat)
+			h.askedSeats = h.askedSeats.withSeat(l.seat)
+			h.collectElsewhere()
 		} else if h.device.isSendingTo(l.seat) {
 			affected[h.device] = struct{}{}
 		}
