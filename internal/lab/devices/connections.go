@@ -3,38 +3,37 @@ package devices
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	connectConcurrency = 64
-	// maxConnectTime ends the measurement before the SDK closes the first idle stream, after 60 s.
-	maxConnectTime = 50 * time.Second
-	// spareFileCount is the number of file descriptors beyond the two of each device.
-	spareFileCount = 1000
-)
+// maxConnectTime ends the measurement before the SDK closes the first idle connection to a relay.
+const maxConnectTime = 230 * time.Second
 
-// ConnectionCost is what the open connections of DeviceCount devices cost, after one job each.
+// ConnectionCost is what DeviceCount devices cost that start together, run one job each, and stay connected.
 type ConnectionCost struct {
-	DeviceCount     int     `json:"devices"`
-	SeatKiB         float64 `json:"seat_kib_per_device"`
-	WorkerKiB       float64 `json:"worker_kib_per_device"`
-	SeatSetupCPUMs  float64 `json:"seat_setup_cpu_ms_per_device"`
-	SeatResidentMiB float64 `json:"seat_rss_mib"`
-	IdleCores       Usage   `json:"idle_cores"`
+	DeviceCount    int     `json:"devices"`
+	StartSeconds   float64 `json:"start_s"`
+	SeatKiB        float64 `json:"seat_kib_per_device"`
+	WorkerKiB      float64 `json:"worker_kib_per_device"`
+	SeatSetupCPUMs float64 `json:"seat_setup_cpu_ms_per_device"`
+	// PeakMiB has the largest process of each kind.
+	PeakMiB   Usage `json:"peak_rss_mib"`
+	IdleCores Usage `json:"idle_cores"`
 }
 
 func (e *experiment) measureConnections(ctx context.Context) (*ConnectionCost, error) {
-	var limit unix.Rlimit
-	if expected := uint64(2*e.DeviceCount + spareFileCount); unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && limit.Cur < expected {
-		return nil, fmt.Errorf("%d devices need %d open files, and the limit is %d", e.DeviceCount, expected, limit.Cur)
+	for owner := record.Owner(1); owner < record.OwnerCount; owner++ {
+		if _, err := e.enrollDevices(ctx, owner, e.OtherDeviceCount/(record.OwnerCount-1)); err != nil {
+			return nil, err
+		}
 	}
-	identities, err := e.enrollDevices(ctx, e.DeviceCount)
+	identities, err := e.enrollDevices(ctx, 0, e.DeviceCount)
 	if err != nil {
 		return nil, err
 	}
@@ -44,9 +43,10 @@ func (e *experiment) measureConnections(ctx context.Context) (*ConnectionCost, e
 		defer clients[index].Close()
 	}
 	cost, deviceCount := &ConnectionCost{DeviceCount: e.DeviceCount}, float64(e.DeviceCount)
-	memory, err := e.measureGrowth(readResidentKiB, deviceCount, func() error {
+	memory, err := e.measureGrowth(readMemoryKiB("VmRSS"), deviceCount, func() error {
+		startedAt := time.Now()
 		cpu, err := e.measureGrowth(readCPUMs, deviceCount, func() error { return e.connectDevices(ctx, clients, identities) })
-		if cost.SeatSetupCPUMs = cpu.getSeatExcess(); err == nil {
+		if cost.SeatSetupCPUMs, cost.StartSeconds = cpu.getSeatExcess(), roundValue(time.Since(startedAt).Seconds()); err == nil {
 			cost.IdleCores, err = e.measureIdleCores()
 		}
 		return err
@@ -55,8 +55,8 @@ func (e *experiment) measureConnections(ctx context.Context) (*ConnectionCost, e
 		return nil, err
 	}
 	cost.SeatKiB, cost.WorkerKiB = memory.getSeatExcess(), memory.OwnWorkers
-	resident, err := e.sumUsage(readResidentKiB)
-	cost.SeatResidentMiB = roundValue(resident.OwnSeat / 1024)
+	peak, err := e.combineUsage(readMemoryKiB("VmHWM"), math.Max)
+	cost.PeakMiB = peak.computeGrowth(Usage{}, 1024)
 	return cost, err
 }
 
@@ -64,12 +64,19 @@ func (e *experiment) connectDevices(ctx context.Context, clients []*client.Clien
 	ctx, cancel := context.WithTimeout(ctx, maxConnectTime)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(connectConcurrency)
+	group.SetLimit(e.Concurrency)
 	for index, sdk := range clients {
-		group.Go(func() error { return e.runJob(ctx, sdk, identities[index]) })
+		group.Go(func() error {
+			err := e.runJob(ctx, sdk, identities[index])
+			if err == nil && e.ReadsJobs {
+				id := record.JobID{Device: record.DeviceID{Name: identities[index].Principal.Name}, Sequence: 1}
+				_, err = sdk.GetJob(ctx, identities[index], id, client.ReadOptions{Seat: new(record.Owner), Wait: true})
+			}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("connecting %d devices within %v: %w", len(clients), maxConnectTime, err)
+		return fmt.Errorf("connecting %d devices within %v, with an open file for each connection: %w", len(clients), maxConnectTime, err)
 	}
 	return nil
 }

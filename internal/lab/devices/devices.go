@@ -35,8 +35,11 @@ type Options struct {
 	// JobCount jobs of InputBytes run one at a time in each mode.
 	JobCount, InputBytes int
 	UplinkMbitPerSecond  float64
-	// DeviceCount devices of one owner each keep a connection to its seat and to one of its workers.
-	DeviceCount int
+	// DeviceCount devices of one owner start, Concurrency at a time, and each keeps a connection to its relay. The other owners
+	// only enroll OtherDeviceCount.
+	DeviceCount, Concurrency, OtherDeviceCount int
+	// ReadsJobs makes each of those devices also fetch its job from its seat, which opens an HTTP/2 connection.
+	ReadsJobs bool
 }
 
 // Report is the result of Measure. docs/lab.md defines each key.
@@ -46,7 +49,7 @@ type Report struct {
 	Connections *ConnectionCost `json:"connections"`
 }
 
-// experiment is a running cluster. All its devices belong to owner 0.
+// experiment is a running cluster. The devices that submit belong to owner 0.
 type experiment struct {
 	Options
 	cluster       *localcluster.Cluster
@@ -86,7 +89,7 @@ func Measure(ctx context.Context, options Options) (_ *Report, err error) {
 }
 
 // enrollDevices returns count devices that have not submitted a job.
-func (e *experiment) enrollDevices(ctx context.Context, count int) ([]client.Identity, error) {
+func (e *experiment) enrollDevices(ctx context.Context, owner record.Owner, count int) ([]client.Identity, error) {
 	identities, enrollments := make([]client.Identity, count), make([]record.Enrollment, count)
 	for index := range identities {
 		_, key, err := ed25519.GenerateKey(nil)
@@ -94,7 +97,7 @@ func (e *experiment) enrollDevices(ctx context.Context, count int) ([]client.Ide
 			return nil, err
 		}
 		e.enrolledCount++
-		principal := record.Principal{Role: record.RoleDevice, Name: fmt.Sprint("d", e.enrolledCount)}
+		principal := record.Principal{Owner: owner, Role: record.RoleDevice, Name: fmt.Sprint("d", e.enrolledCount)}
 		identities[index] = client.Identity{Principal: principal, Key: key}
 		enrollments[index] = record.Enrollment{Principal: principal, Key: record.GetPublicKey(key)}
 	}

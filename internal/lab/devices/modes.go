@@ -74,7 +74,7 @@ func (e *experiment) measureModes(ctx context.Context) (costs []JobCost, err err
 
 func (e *experiment) measureMode(ctx context.Context, current mode, jobCount int, link *uplink.Link, childCPUTime *time.Duration) (JobCost, error) {
 	cost := JobCost{Mode: current.name}
-	identities, err := e.enrollDevices(ctx, jobCount)
+	identities, err := e.enrollDevices(ctx, 0, jobCount)
 	if err != nil {
 		return cost, err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,8 +40,12 @@ func convertToMs(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
 }
 
-// sumUsage calls read with the process ID of each node.
-func (e *experiment) sumUsage(read func(pid int) (float64, error)) (usage Usage, err error) {
+func (e *experiment) sumUsage(read func(pid int) (float64, error)) (Usage, error) {
+	return e.combineUsage(read, func(sum, value float64) float64 { return sum + value })
+}
+
+// combineUsage calls read with the process ID of each node.
+func (e *experiment) combineUsage(read func(pid int) (float64, error), combine func(float64, float64) float64) (usage Usage, err error) {
 	pids := map[string]int{}
 	for _, process := range e.cluster.ListProcesses() {
 		pids[process.Name] = process.PID
@@ -51,13 +56,13 @@ func (e *experiment) sumUsage(read func(pid int) (float64, error)) (usage Usage,
 		case err != nil:
 			return usage, fmt.Errorf("measuring %s, which needs Linux: %w", node.GetName(), err)
 		case isSeat && node.Owner == 0:
-			usage.OwnSeat += value
+			usage.OwnSeat = combine(usage.OwnSeat, value)
 		case isSeat:
-			usage.OtherSeats += value
+			usage.OtherSeats = combine(usage.OtherSeats, value)
 		case node.Owner == 0:
-			usage.OwnWorkers += value
+			usage.OwnWorkers = combine(usage.OwnWorkers, value)
 		default:
-			usage.OtherWorkers += value
+			usage.OtherWorkers = combine(usage.OtherWorkers, value)
 		}
 	}
 	return usage, nil
@@ -92,12 +97,13 @@ func readCPUMs(pid int) (float64, error) {
 	return convertToMs(time.Duration(value.Nano())), err
 }
 
-func readResidentKiB(pid int) (float64, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-	if err != nil {
-		return 0, err
+// readMemoryKiB returns a reader of one field of /proc/PID/status.
+func readMemoryKiB(field string) func(pid int) (float64, error) {
+	return func(pid int) (value float64, _ error) {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if _, rest, _ := strings.Cut(string(text), field+":"); err == nil {
+			_, err = fmt.Sscan(rest, &value)
+		}
+		return value, err
 	}
-	var totalPages, residentPages int
-	_, err = fmt.Sscan(string(text), &totalPages, &residentPages)
-	return float64(residentPages * os.Getpagesize() >> 10), err
 }

@@ -22,8 +22,8 @@ func newDevicesCommand() *cobra.Command {
 		Example: "  tallyport-lab devices --executable bin/tallyport --devices 9000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if min(options.JobCount, options.DeviceCount, options.InputBytes) < 0 {
-				return usageError{errors.New("--jobs, --devices and --input-bytes must not be negative")}
+			if min(options.JobCount, options.DeviceCount, options.OtherDeviceCount, options.InputBytes, options.Concurrency-1) < 0 {
+				return usageError{errors.New("--jobs, --devices, --other-devices and --input-bytes must not be negative, and --concurrency must be positive")}
 			}
 			path, err := exec.LookPath(options.Executable)
 			if err != nil {
@@ -46,7 +46,10 @@ func newDevicesCommand() *cobra.Command {
 	flags.IntVar(&options.WorkerCount, "workers", localcluster.DefaultWorkerCount, "workers of all owners")
 	flags.IntVar(&options.JobCount, "jobs", 100, "jobs in each mode")
 	flags.IntVar(&options.InputBytes, "input-bytes", 4000, "size of each input")
-	flags.IntVar(&options.DeviceCount, "devices", 2000, "devices that stay connected; each takes two open files")
+	flags.IntVar(&options.DeviceCount, "devices", 2000, "devices of one owner that stay connected; each connection takes an open file")
+	flags.IntVar(&options.Concurrency, "concurrency", 64, "how many of those devices start at once")
+	flags.BoolVar(&options.ReadsJobs, "read", false, "make each of them also fetch its job from its seat")
+	flags.IntVar(&options.OtherDeviceCount, "other-devices", 0, "devices that the other owners enroll")
 	addUplinkFlag(command, &options.UplinkMbitPerSecond)
 	return command
 }
