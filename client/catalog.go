@@ -74,25 +74,40 @@ func (c *Client) pollCatalog(ctx context.Context) (confirmed *catalogAnswer) {
 	}
 	ctx, cancel := c.withTimeout(ctx, timeout)
 	defer cancel()
-	question := poll[catalogAnswer]{seats: c.listSeats(0)}
-	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (catalogAnswer, error) {
+	confirmed, _ = pollAgreedValue(ctx, c, func(ctx context.Context, seat devicev1connect.DeviceServiceClient) (catalogAnswer, error) {
 		response, err := seat.ListKernels(ctx, new(devicev1.ListKernelsRequest))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return catalogAnswer{}, nil
-		}
 		return catalogAnswer{string(response.GetCatalog()), response.GetEpoch()}, err
+	}, nil)
+	return confirmed
+}
+
+// pollAgreedValue returns the value that record.VoteQuorum seats give. A seat of a release without the call gives the zero value.
+func pollAgreedValue[T any](ctx context.Context, c *Client, ask func(context.Context, devicev1connect.DeviceServiceClient) (T, error), isFinal func(T) bool) (agreed *T, _ error) {
+	question := poll[T]{seats: c.listSeats(0), isFinal: isFinal}
+	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (zero T, _ error) {
+		if value, err := ask(ctx, seat); connect.CodeOf(err) != connect.CodeUnimplemented {
+			return value, err
+		}
+		return zero, nil
 	}
-	_, _ = question.run(ctx, c, func(replies []reply[catalogAnswer]) time.Duration { // A closed client confirms nothing.
-		counts := map[catalogAnswer]int{}
-		for _, answer := range listValues(replies) {
-			if counts[answer]++; counts[answer] == record.VoteQuorum {
-				confirmed = &answer
+	replies, err := question.run(ctx, c, func(replies []reply[T]) time.Duration {
+		counts := map[string]int{}
+		for _, value := range listValues(replies) {
+			key := fmt.Sprintf("%#v", value)
+			if counts[key]++; counts[key] == record.VoteQuorum {
+				agreed = &value
 				return noGrace
 			}
 		}
 		return unlimitedGrace
 	})
-	return confirmed
+	if err != nil || agreed != nil {
+		return agreed, err
+	}
+	for _, current := range replies {
+		err = cmp.Or(err, current.err)
+	}
+	return nil, fmt.Errorf("%d seats listed the kernels, but it takes %d that agree: %w", len(listValues(replies)), record.VoteQuorum, cmp.Or(err, context.Cause(ctx), ErrInconclusive))
 }
 
 // adoptCatalog runs in one poll at a time.
@@ -176,37 +191,16 @@ type KernelOffer struct {
 
 // ListKernels returns the versions that can run, and the others that an owner has approved. record.VoteQuorum seats confirm the list.
 func (c *Client) ListKernels(ctx context.Context) ([]KernelVersion, error) {
-	// A seat of an earlier release gives a nil list.
-	var confirmed []KernelVersion
-	var isConfirmed bool
-	question := poll[[]KernelVersion]{seats: c.listSeats(0), isFinal: func([]KernelVersion) bool { return false }}
-	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]KernelVersion, error) {
+	agreed, err := pollAgreedValue(ctx, c, func(ctx context.Context, seat devicev1connect.DeviceServiceClient) ([]KernelVersion, error) {
 		response, err := seat.ListKernels(ctx, &devicev1.ListKernelsRequest{IncludeOffers: true})
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil, nil
-		}
 		return c.convertKernelVersions(response.GetVersions()), err
-	}
-	replies, err := question.run(ctx, c, func(replies []reply[[]KernelVersion]) time.Duration {
-		counts := map[string]int{}
-		for _, versions := range listValues(replies) {
-			key := fmt.Sprintf("%#v", versions)
-			if counts[key]++; counts[key] == record.VoteQuorum {
-				confirmed, isConfirmed = versions, true
-				return noGrace
-			}
-		}
-		return unlimitedGrace
-	})
-	if err != nil || confirmed != nil {
-		return confirmed, err
-	} else if isConfirmed {
+	}, func([]KernelVersion) bool { return false })
+	if err != nil {
+		return nil, err
+	} else if *agreed == nil {
 		return nil, errors.New("the seats run an earlier release, which has only the manifest's kernels and does not list them")
 	}
-	for _, current := range replies {
-		err = cmp.Or(err, current.err)
-	}
-	return nil, fmt.Errorf("%d seats listed the kernels, but it takes %d that agree: %w", len(listValues(replies)), record.VoteQuorum, cmp.Or(err, context.Cause(ctx), ErrInconclusive))
+	return *agreed, nil
 }
 
 func (c *Client) convertKernelVersions(stated []*devicev1.KernelVersion) []KernelVersion {

@@ -39,8 +39,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// readIdleTimeout closes a connection for unary reads, which costs a seat three times as much memory.
 	readIdleTimeout = time.Minute
-	// readSilenceTimeout closes such a connection if a ping has had no effect for readTimeout.
-	readSilenceTimeout = handshakeTimeout + readTimeout
+	// readSilenceTimeout closes such a connection if a ping has had no effect for 10 s.
+	readSilenceTimeout = handshakeTimeout + 10*time.Second
 	// maxHTTP2FrameBytes is the protocol's minimum, so that the client acknowledges a long response as it arrives.
 	maxHTTP2FrameBytes = 16 << 10
 	// maxConcurrentReads bounds the unary reads that one Client has in flight at each seat.

@@ -28,7 +28,7 @@ const (
 	newJobTime        = 2 * time.Second
 	maxOtherJobsIfNew = 16
 	// prefetchHedgeDelay keeps concurrent reads that fill a slow link from asking every seat.
-	prefetchHedgeDelay = readTimeout / 2
+	prefetchHedgeDelay = 5 * time.Second
 )
 
 // isSameJob compares all but the position in the chain. Without nonces, it cannot tell two jobs with equal content and capture time apart.
@@ -212,7 +212,7 @@ func (s *runSearch) getAck(sequence uint64, extraHedgeDelay time.Duration) *reco
 	} else if s.err.Load() != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.device.shard.client.ctx, maxReadTimeout)
+	ctx, cancel := context.WithTimeout(s.device.shard.client.ctx, readTimeout)
 	defer cancel()
 	ack, err := s.fetchAck(ctx, sequence, extraHedgeDelay)
 	if err != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -46,12 +44,8 @@ func (i *Identity) loadGrant(directory string) error {
 		return err
 	}
 	var file grantFile
-	decoder := json.NewDecoder(config.NewTextReader(bytes.NewReader(content)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	if err := decodeJSONFile(content, &file, &file.Version, grantFileVersion); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
-	} else if file.Version != grantFileVersion {
-		return fmt.Errorf("%s: version is %d, but this program reads version %d", path, file.Version, grantFileVersion)
 	}
 	i.Grant = &record.Grant{ReaderKey: file.ReaderKey, Kernels: file.Kernels, References: file.References, IncludesInputs: file.Inputs, ExpiryMs: uint64(file.Expires.UnixMilli())}
 	if err := i.validateGrant(); err != nil {

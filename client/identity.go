@@ -134,16 +134,21 @@ func LoadIdentity(directory string, m *manifest.Manifest) (Identity, error) {
 	return identity, err
 }
 
+// decodeJSONFile rejects unknown fields. version points into file.
+func decodeJSONFile(content []byte, file any, version *int, expectedVersion int) error {
+	decoder := json.NewDecoder(config.NewTextReader(bytes.NewReader(content)))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(file); err != nil || *version == expectedVersion {
+		return err
+	}
+	return fmt.Errorf("version is %d, but this program reads version %d", *version, expectedVersion)
+}
+
 // parseIdentityFile returns an Identity without its Key.
 func parseIdentityFile(content []byte, m *manifest.Manifest) (Identity, error) {
 	var file identityFile
-	decoder := json.NewDecoder(config.NewTextReader(bytes.NewReader(content)))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	if err := decodeJSONFile(content, &file, &file.Version, identityVersion); err != nil {
 		return Identity{}, err
-	}
-	if file.Version != identityVersion {
-		return Identity{}, fmt.Errorf("version is %d, but this program reads version %d", file.Version, identityVersion)
 	}
 	if file.ConsortiumID != record.Digest(m.ID()) {
 		return Identity{}, fmt.Errorf("the identity belongs to consortium %s, but the manifest is that of %s", file.ConsortiumID, m.ID())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"connectrpc.com/connect"
 
@@ -37,7 +36,7 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	question := poll[[]byte]{identity: &reader, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
+	question := poll[[]byte]{identity: &reader, hasLongResponses: true, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
 		input, err := receiveInput(ctx, seat, message, request)
 		if connect.CodeOf(err) != connect.CodeNotFound || codec.Validate(&request.JobID) != nil {
 			return input, err
@@ -50,7 +49,7 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	}}
 	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "the input did not arrive in time"}
 	for {
-		answer := question.askSeat(ctx, c, reader.Principal.Owner, math.MaxInt64, false)
+		answer := question.askSeat(ctx, c, reader.Principal.Owner, false)
 		switch {
 		case errors.Is(answer.err, ErrNotFound):
 			return nil, fmt.Errorf("%w: %s", ErrInputNotKept, getSeatText(answer.err))

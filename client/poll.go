@@ -23,10 +23,10 @@ import (
 // set includes an honest signer of each final checkpoint, which denies none of its records.
 
 const (
-	// readTimeout bounds one call, which takes three round trips on a new connection. It doubles after
-	// each timeout, up to maxReadTimeout.
-	readTimeout    = 10 * time.Second
-	maxReadTimeout = time.Minute
+	// readTimeout bounds a call with a short response.
+	readTimeout = time.Minute
+	// minProgressBytes exceeds a handshake. It is what one of seven seats gets of the slowest link in 2 s.
+	minProgressBytes = 4 << 10
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
 	maxPollDelay = time.Second
 )
@@ -49,8 +49,7 @@ type reply[T any] struct {
 	seat  record.Owner
 	value T
 	err   error
-	// isInterrupted is true if the call failed while a long response, also another seat's, was arriving, or
-	// retried a download that had broken.
+	// isInterrupted is true if the call failed after the seat had begun a long response.
 	isInterrupted bool
 }
 
@@ -83,8 +82,8 @@ type poll[T any] struct {
 	extraHedgeDelay time.Duration
 	// screenReplies, if set, returns the replies as the caller may rely on them. It does not modify its argument.
 	screenReplies func([]reply[T]) []reply[T]
-	// downloadSlot is nil unless the responses are long. It has capacity 1.
-	downloadSlot chan struct{}
+	// hasLongResponses removes readTimeout, and lets partialGrace last while a seat may still deliver its response.
+	hasLongResponses bool
 }
 
 // run asks each seat repeatedly, at its own pace, and returns the seats' latest replies. After each
@@ -130,7 +129,6 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 func (p *poll[T]) gatherReplies(ctx context.Context, c *Client, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
 	var replies []reply[T]
 	var graceEnded <-chan time.Time
-	var graceCounts receivedCounts
 	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
 		select {
 		case arrived := <-arrivals:
@@ -140,7 +138,7 @@ func (p *poll[T]) gatherReplies(ctx context.Context, c *Client, arrivals <-chan 
 				replies[index] = arrived
 			}
 		case <-graceEnded:
-			if p.downloadSlot == nil || grace != partialGrace || !expectsDownload(c, replies, graceCounts) {
+			if !p.hasLongResponses || grace != partialGrace || !slices.ContainsFunc(replies, mayImprove) {
 				return
 			}
 			grace = unlimitedGrace // The grace period starts again.
@@ -155,35 +153,28 @@ func (p *poll[T]) gatherReplies(ctx context.Context, c *Client, arrivals <-chan 
 			return
 		case grace != previous:
 			graceEnded = time.After(grace)
-			graceCounts = c.getReceivedCounts()
 		}
 	}
 }
 
+// mayImprove reports whether current is a refusal, or the failure of a download that a further call may complete.
+func mayImprove[T any](current reply[T]) bool {
+	return errors.As(current.err, new(*RefusedError)) || current.isInterrupted
+}
+
 // isProvisional reports whether the seat expects to have a better answer soon.
 func (p *poll[T]) isProvisional(current reply[T]) bool {
-	return isRefusal(current.err) || current.isInterrupted || current.err == nil && p.isFinal != nil && !p.isFinal(current.value)
+	return mayImprove(current) || current.err == nil && p.isFinal != nil && !p.isFinal(current.value)
 }
 
 // repeatCalls sends the replies of seat to arrivals, until one is final or ctx ends.
 func (p *poll[T]) repeatCalls(ctx context.Context, c *Client, seat record.Owner, arrivals chan<- reply[T]) {
-	timeout, isRepeat, needsSlot, failureCount := readTimeout, false, false, 0
+	isRepeat, initialBytes := false, c.receivedBytes[seat].Load()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxPollDelay) {
-		releaseSlot := func() {}
-		if needsSlot {
-			releaseSlot = p.acquireDownloadSlot(ctx)
-		}
-		start, counts := time.Now(), c.getReceivedCounts()
-		current := p.askSeat(ctx, c, seat, timeout, isRepeat)
-		releaseSlot()
-		if p.downloadSlot != nil && isFailedCall(current.err) && !isRefusal(current.err) {
-			failureCount++
-			needsSlot = needsSlot || c.hasProgressed(seat, counts)
-			current.isInterrupted = needsSlot || failureCount <= maxStarvedCallCount && c.hasAnyProgressed(counts)
-		}
-		if isRepeat = isRepeat || isAnswer(current.err); time.Since(start) >= timeout {
-			timeout = min(2*timeout, maxReadTimeout)
-		}
+		start := time.Now()
+		current := p.askSeat(ctx, c, seat, isRepeat)
+		current.isInterrupted = p.hasLongResponses && isFailedCall(current.err) && c.receivedBytes[seat].Load()-initialBytes >= minProgressBytes
+		isRepeat = isRepeat || isAnswer(current.err)
 		if ctx.Err() != nil {
 			return
 		}
@@ -201,34 +192,30 @@ func (p *poll[T]) repeatCalls(ctx context.Context, c *Client, seat record.Owner,
 	}
 }
 
-func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration, isRepeat bool) reply[T] {
+func (p *poll[T]) askSeat(ctx context.Context, c *Client, seat record.Owner, isRepeat bool) reply[T] {
 	select {
 	case c.readSlots[seat] <- struct{}{}:
 		defer func() { <-c.readSlots[seat] }()
 	case <-ctx.Done():
 		return reply[T]{seat: seat, err: ctx.Err()}
 	}
-	callContext, cancel := p.withCallTimeout(ctx, c, seat, timeout)
-	defer cancel()
-	callContext, call := connect.NewClientContext(callContext)
+	if !p.hasLongResponses { // Otherwise only silence ends the call, by closing its connection.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+	}
+	callContext, call := connect.NewClientContext(ctx)
 	if p.identity != nil {
 		call.RequestHeader().Set("Authorization", "Bearer "+p.identity.FormatToken(c.manifest, seat))
 	}
 	value, err := p.askUnderNewestEpoch(callContext, c, seat, isRepeat)
 	if err == nil && p.identity != nil {
-		err = c.confirmEpoch(ctx) // This waits for the other seats, so the timeout of the call does not apply.
+		err = c.confirmEpoch(ctx)
 	}
 	if err != nil {
 		err = convertCallError(c.GetManifest().Owners[seat].Name, err)
 	}
 	return reply[T]{seat: seat, value: value, err: err}
-}
-
-func (p *poll[T]) withCallTimeout(ctx context.Context, c *Client, seat record.Owner, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if p.downloadSlot != nil {
-		return c.withProgressTimeout(ctx, seat, timeout)
-	}
-	return context.WithTimeout(ctx, timeout)
 }
 
 // askUnderNewestEpoch repeats a call that an amendment may have failed. A call without an identity returns no proof.

@@ -12,7 +12,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// longPollTime is how long a seat is asked to wait for an outcome. It is below readTimeout.
+// longPollTime is how long a seat is asked to wait for an outcome.
 const longPollTime = 2 * time.Second
 
 // JobState is what the log provably holds about a job.

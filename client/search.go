@@ -78,7 +78,7 @@ func (c *Client) FindJobs(ctx context.Context, identity Identity, reference stri
 
 func (c *Client) newSearchPoll(identity Identity, reference string, limit int) *poll[seatList] {
 	question := &poll[seatList]{seats: c.listSeats(identity.Principal.Owner), identity: &identity, isFinal: func(list seatList) bool { return list.isCurrent }}
-	question.screenReplies, question.downloadSlot = c.screenSearchReplies, make(chan struct{}, 1)
+	question.screenReplies, question.hasLongResponses = c.screenSearchReplies, true
 	isMatch := func(logged *record.Request) bool {
 		return logged.Reference == reference && logged.JobID.Device.Owner == identity.Principal.Owner && identity.Grant.CoversRequest(logged)
 	}

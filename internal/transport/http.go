@@ -21,6 +21,8 @@ const (
 	httpReadHeaderTimeout = 10 * time.Second
 	// maxHTTP2FrameBytes is the protocol's minimum, since net/http allocates a frame's declared length.
 	maxHTTP2FrameBytes = 16 << 10
+	// maxHTTP2StreamCount lets a client hold that many long polls on one connection.
+	maxHTTP2StreamCount = 1024
 	// fieldOverheadBytes is the memory of a parsed header field, without its name and value.
 	fieldOverheadBytes = 80
 	// plainReadTimeout bounds a request and its body in ServePlainHTTP, which has no streaming calls.
@@ -50,7 +52,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		}),
 		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		ReadHeaderTimeout: httpReadHeaderTimeout,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, PingTimeout: maxDrainTime},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxHTTP2StreamCount, MaxReadFrameSize: maxHTTP2FrameBytes, SendPingTimeout: http2PingInterval, PingTimeout: maxDrainTime},
 		ErrorLog:          log.New(io.Discard, "", 0), // Any client could fill the log.
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState: func(socket net.Conn, state http.ConnState) {
@@ -120,7 +122,7 @@ func (s *http1Stream) setReadingHeader(isReadingHeader bool) {
 }
 
 // http2Stream yields before each frame of an anonymous client, so that the handlers of its earlier requests
-// start and are charged. Otherwise net/http opens 250 requests on every ready connection before any handler runs.
+// start and are charged. Otherwise net/http opens maxHTTP2StreamCount requests on every ready connection before any handler runs.
 type http2Stream struct {
 	net.Conn
 	lease *Lease
@@ -164,8 +166,9 @@ func newHTTPListener(address net.Addr) *httpListener {
 }
 
 // serveHTTP serves handler until ctx ends.
-func (l *httpListener) serveHTTP(ctx context.Context, handler http.Handler) {
+func (l *httpListener) serveHTTP(ctx context.Context, handler http.Handler, windowBytes int) {
 	server := newHTTPServer(ctx, handler)
+	server.HTTP2.MaxReceiveBufferPerConnection, server.HTTP2.MaxReceiveBufferPerStream = windowBytes, windowBytes
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true) // net/http does not see the TLS inside an http2Stream.

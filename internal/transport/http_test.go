@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -45,4 +46,35 @@ func TestIncompleteHTTP1HeaderIsChargedUntilItsRequestEnds(t *testing.T) {
 	writeText("\r\n")
 	<-leases
 	require.Eventually(t, func() bool { return lease.heldBytes.Load() <= unitBytes }, 20*time.Second, time.Millisecond)
+}
+
+// The requests stay open, and their handlers read no body.
+func TestOneHTTP2ConnectionTakesManyLongPollsAndAWholeWindow(t *testing.T) {
+	const pollCount, windowBytes = 300, 5 << 20
+	server, listener, arrivals := NewServer(serverKey), listenOnLoopback(t), make(chan *Lease, pollCount+1)
+	server.SetHTTP2Window(windowBytes)
+	server.HandleHTTP(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		arrivals <- GetLease(request.Context())
+		<-request.Context().Done()
+	}))
+	runUntilCleanup(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
+	client := &http.Transport{TLSClientConfig: NewClientTLSConfig(nil, record.GetPublicKey(serverKey)), ForceAttemptHTTP2: true}
+	startRequest := func(body io.Reader) *Lease {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://"+listener.Addr().String(), body)
+		require.NoError(t, err)
+		go func() {
+			if response, err := client.RoundTrip(request); err == nil {
+				_ = response.Body.Close()
+			}
+		}()
+		return <-arrivals
+	}
+	body, writer := io.Pipe()
+	lease := startRequest(body)
+	for range pollCount {
+		require.Same(t, lease, startRequest(nil))
+	}
+	defer time.AfterFunc(20*time.Second, func() { _ = body.Close() }).Stop()
+	_, err := writer.Write(make([]byte, windowBytes))
+	require.NoError(t, errors.Join(err, writer.Close()))
 }

@@ -34,7 +34,9 @@ type Handler func(ctx context.Context, conn *Conn)
 // Server serves several protocols on one port, selected by ALPN. Its key and its raw protocols can change while it serves.
 type Server struct {
 	httpHandler http.Handler
-	limiter     *limiter
+	// http2WindowBytes is 0 for the default of net/http, 1 MiB.
+	http2WindowBytes int
+	limiter          *limiter
 
 	mutex sync.Mutex
 	// config and handlers are replaced, never modified. They are guarded by mutex.
@@ -107,6 +109,10 @@ func (s *Server) HandleUntilDone(lifetime context.Context, protocol string, hand
 // HandleHTTP registers the handler of HTTP/2, HTTP/1.1 and clients without ALPN. Call it before Serve.
 func (s *Server) HandleHTTP(handler http.Handler) { s.applyChange(func() { s.httpHandler = handler }) }
 
+// SetHTTP2Window sets the receive window of each HTTP/2 connection and stream. Call it before Serve. A handler that leaves
+// a body unread for long must charge its Lease.
+func (s *Server) SetHTTP2Window(windowBytes int) { s.http2WindowBytes = windowBytes }
+
 // Serve accepts connections until ctx ends, and then returns nil. It closes listener and every
 // connection, and waits for the raw handlers.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
@@ -123,7 +129,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var web *httpListener
 	if s.httpHandler != nil {
 		web = newHTTPListener(listener.Addr())
-		group.Go(func() { web.serveHTTP(ctx, s.httpHandler) })
+		group.Go(func() { web.serveHTTP(ctx, s.httpHandler, s.http2WindowBytes) })
 	}
 	for {
 		socket, err := listener.Accept()

@@ -63,6 +63,7 @@ func (n *Node) Register(server *transport.Server) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /v1/inputs/{digest}", n.servePut)
+	server.SetHTTP2Window(http2WindowBytes)
 	server.HandleHTTP(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// This bounds how long net/http discards the body of a refused request. putBody replaces it.
 		_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(unclaimedBodyTimeout))

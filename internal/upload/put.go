@@ -18,6 +18,9 @@ import (
 // authorizationHeader carries Offer.Authorization in hexadecimal.
 const authorizationHeader = "Tallyport-Upload-Authorization"
 
+// http2WindowBytes holds a photo, so that its upload waits for no window update.
+const http2WindowBytes = 6 << 20
+
 var errBrokenBody = errors.New("request body is incomplete")
 
 // putResponder passes the Handler's decisions on one offer to the goroutine of its HTTP request.
@@ -144,10 +147,16 @@ func (n *Node) receivePut(offer *Offer, responder *putResponder, readFull func([
 		offer.setInline(buffer)
 	}
 	n.pool.handler.HandleOffer(offer)
+	bufferedBytes := 0
+	if !offer.Lease.IsAnonymous() { // An anonymous connection pays for each received byte anyway.
+		bufferedBytes = min(offer.InputBytes, http2WindowBytes)
+	}
+	offer.Lease.AddHeldBytes(bufferedBytes)
 	select {
 	case <-responder.finished:
 	case <-responder.accepted:
 	}
+	offer.Lease.AddHeldBytes(-bufferedBytes)
 	if offer.target == nil {
 		return responder.err
 	}
