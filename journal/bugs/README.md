@@ -46,10 +46,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N35-2 | [A new reader waits for every copy of the epoch proofs (also N35-3)](n35-2-reader-waits-for-whole-poll.md) | partly fixed |
 | N36-7 | [A stalled sync of an archive seemed to delay a seat's exit](n36-7-stalled-archive-sync-at-exit.md) | within the promises; the code is unchanged |
 | N37-1 | [A second lagging seat shortened the wait for the paused honest seats](n37-1-lagging-peer-shortens-wait.md) | partly fixed |
-| N37-4 | [A backlog of small inputs made accepted jobs fail on a slow link](n37-4-small-backlog-on-a-slow-link.md) | partly fixed |
 | N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](n40-1-restarts-beside-dropping-seats.md) | partly fixed |
 | N40-3 | [A poll stopped redialing before a quorum had answered](n40-3-redials-end-before-a-quorum.md) | partly fixed |
-| N41-4 | [A directory's backlog is slow while acks take over 0.5 s](n41-4-backlog-beside-a-slow-log.md) | partly fixed |
 | N42-1 | [Beside a flood, a quiet owner's long jobs were refused](n42-1-quiet-owner-refused.md) | partly fixed |
 | N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](n48-1-slow-uploads-overfill-kernel.md) | partly fixed |
 | N48-4 | [Without a relay, a second copy made an upload of 10 to 17 s late](n48-4-second-copy-on-a-full-uplink.md) | partly fixed |
@@ -339,6 +337,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N37-2 | [On a distant or slow link, the first job after an added kernel version ran the old one](n37-2-first-job-runs-old-kernel-version.md) | fixed |
 | N37-2 | [`outbox retry` signed a retired kernel version again](n37-2-retry-of-retired-version.md) | fixed |
 | N37-3 | [Calls of `Submit` with a user's kernel were reordered](n37-3-user-kernel-submit-order.md) | fixed |
+| N37-4 | [A backlog of small inputs made accepted jobs fail on a slow link](n37-4-small-backlog-on-a-slow-link.md) | fixed |
+| N41-4 | [A directory's backlog is slow while acks take over 0.5 s](n41-4-backlog-beside-a-slow-log.md) | fixed |
 | N37-5 | [A revoked key's download continued](n37-5-download-outlives-revocation.md) | fixed |
 | N37-6 | [A search that skipped over 4,000 pruned jobs was no answer](n37-6-search-of-many-pruned-jobs.md) | fixed |
 | N37-7 | [A long `FindJobs` response was cut off after 60 s](n37-7-long-list-on-a-slow-link.md) | fixed |

@@ -2,6 +2,9 @@
 
 State: partly fixed
 
+Through [a relay](../device-to-relay.md) it is fixed, since no deadline runs during an upload (`TestBacklogSurvivesAHundredfoldSlowdown`). Without one the deadline starts at the ack,
+and no window helps once one input takes 25 s. `TestBacklogWithoutARelaySurvivesAHundredfoldSlowdown` is expected to fail. The rest describes the earlier design.
+
 Known from [the measurements](../pacing.md). A drop from 40 or 100 to 2 Mbit/s failed released jobs, and needless probes and new connections failed an
 upload of 22 s.
 
@@ -17,7 +20,6 @@ time](../pacing.md#options) throttles fast links, and fails too once that input 
 A bound of 2.4 MB instead of 4 MB was built and undone. In drops from 100 Mbit/s to 1, 0.75 and 0.5 Mbit/s it failed 0, 1 and 2 of 18 jobs instead of 1, 4 and 3,
 in one run each. So it only moves the threshold, and it delayed the jobs behind a trickling relay to 7 s, which `TestTricklingRelayIsBypassed` limits to 5 s.
 
-**Tests.** `TestBacklogSurvivesASlowdownOfAFastUplink`, `TestUploadThatMeetsItsDeadlineKeepsItsConnection`. Expected to fail:
-`TestBacklogSurvivesAHundredfoldSlowdown`.
+**Tests.** `TestBacklogSurvivesASlowdownOfAFastUplink`, `TestUploadThatMeetsItsDeadlineKeepsItsConnection`.
 
 **Cost.** A fast link may idle if an ack takes 100 ms more than twice the usual time.

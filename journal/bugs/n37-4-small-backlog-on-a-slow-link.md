@@ -1,6 +1,6 @@
 # N37-4: a backlog of small inputs made accepted jobs fail on a slow link
 
-State: partly fixed
+State: fixed
 
 Found by a model that wrote none of the code. Of 192 small jobs that were resumed at 128 kbit/s, up to 91 failed, and others were still open after 150 s.
 
@@ -21,6 +21,6 @@ A window of 8 for all devices failed `TestFastUplinkHoldsNoRequestBack` for a ga
 **Fix.** A directory with 32 or more unacked requests has 4 in flight, or more at short round trips, plus the recent acks. On real processes all 192 jobs were certified, in 38 s and 67 s at
 round trips of 50 and 300 ms (one run each). `TestSmallBacklogOfADirectoryDoesNotFailOnASlowLink` shows it.
 
-**Open.** An outbox in memory still starts from 128. `TestSmallBacklogInMemoryDoesNotFailOnASlowLink` is expected to fail.
+**Later.** An outbox in memory still started from 128. [One window of bytes](../sdk-fallback.md), in which each job's proofs count, replaced that fix. `TestSmallBacklogInMemoryDoesNotFailOnASlowLink` passes.
 
 **Cost.** A directory's backlog takes up to five more round trips to reach its former window. While acks take over 0.5 s, a distant one stays far below that (N41-4).

@@ -2,6 +2,9 @@
 
 State: partly fixed
 
+Through a relay it is fixed. [Without one](../sdk-fallback.md), a second copy starts after 8 s: a slow uplink looks like a replica that stalls, and two of those must not use up the deadline.
+The rest describes the earlier design.
+
 Found by a model that wrote none of the code. It is the case of [N13-9](n13-9-slow-upload-without-a-relay.md) for a device that has measured its uplink.
 
 **Cause.** Such a device uploads to one replica at a time, but took each transfer of over 7 s for stalled, and started another beside it.
