@@ -114,7 +114,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 		})
 	}
 	var screened []reply[T]
-	p.gatherReplies(ctx, c, arrivals, askOthers, func(replies []reply[T]) time.Duration {
+	p.gatherReplies(ctx, arrivals, askOthers, func(replies []reply[T]) time.Duration {
 		if screened = replies; p.screenReplies != nil {
 			screened = p.screenReplies(replies)
 		}
@@ -126,7 +126,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	return screened, nil
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, c *Client, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
+func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
 	var replies []reply[T]
 	var graceEnded <-chan time.Time
 	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
