@@ -75,25 +75,31 @@ type LedgerEntry struct {
 	SignedCheckpoint
 	Records []Record
 
-	// encodedRecords is nil unless DecodeSparse has filled the entry.
-	encodedRecords [][]byte
+	// sparse is nil unless DecodeSparse has filled the entry. The leaves of tree are then its subtrees.
+	sparse *sparseRecords
 
 	treeOnce sync.Once
 	tree     merkle.Tree[Digest]
 }
 
 // Code lists the stored fields.
-func (e *LedgerEntry) Code(c *codec.Codec) {
+func (e *LedgerEntry) Code(c *codec.Codec) { e.codeWithRecords(c, CodeRecord) }
+
+func (e *LedgerEntry) codeWithRecords(c *codec.Codec, codeRecord func(*Record, *codec.Codec)) {
 	e.SignedCheckpoint.Code(c)
-	codec.List(c, "records", &e.Records, MaxEntryRecords, CodeRecord)
+	codec.List(c, "records", &e.Records, MaxEntryRecords, codeRecord)
 }
 
 func (e *LedgerEntry) getTree(id ConsortiumID) merkle.Tree[Digest] {
 	e.treeOnce.Do(func() {
+		if e.sparse != nil {
+			e.tree = merkle.NewTree(e.sparse.subtreeRoots)
+			return
+		}
 		leafHashes := make([]Digest, len(e.Records))
 		hashRecords := func(start int) {
 			for index := start; index < min(start+recordsPerGoroutine, len(e.Records)); index++ {
-				leafHashes[index] = e.hashRecord(id, index)
+				leafHashes[index] = id.HashRecord(e.Records[index])
 			}
 		}
 		var group sync.WaitGroup
@@ -112,5 +118,8 @@ func (e *LedgerEntry) ComputeRoot(id ConsortiumID) Digest { return e.getTree(id)
 
 // ProveRecord returns the inclusion proof of the record at index.
 func (e *LedgerEntry) ProveRecord(id ConsortiumID, index int) Inclusion {
+	if e.sparse != nil {
+		return Inclusion{Checkpoint: &e.SignedCheckpoint, Index: uint32(index), Path: e.findSparsePath(id, index)}
+	}
 	return Inclusion{Checkpoint: &e.SignedCheckpoint, Index: uint32(index), Path: e.getTree(id).Path(index)}
 }

@@ -69,47 +69,55 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if entry := new(record.LedgerEntry); codec.Decode(data, entry) == nil {
 			require.Equal(t, data, codec.Append(nil, entry))
+			requireSparseAgreement(t, entry)
 		}
-		requireSparseAgreement(t, data)
 	})
 }
 
-// requireSparseAgreement compares DecodeSparse with a full decoding, for a filter that keeps all jobs and one that keeps none.
-func requireSparseAgreement(t *testing.T, data []byte) {
-	for _, keepsJobs := range []bool{false, true} {
-		full, sparse := new(record.LedgerEntry), new(record.LedgerEntry)
-		err := codec.Decode(data, full)
-		require.Equal(t, err, sparse.DecodeSparse(data, func(record.DeviceID) bool { return keepsJobs }))
-		if err != nil {
-			continue
-		}
-		require.Equal(t, full.ComputeRoot(record.ConsortiumID{1}), sparse.ComputeRoot(record.ConsortiumID{1}))
+// requireSparseAgreement compares DecodeSparse for each owner with the full entry.
+func requireSparseAgreement(t *testing.T, full *record.LedgerEntry) {
+	id := record.ConsortiumID{1}
+	encoded, outline := full.AppendWithOutline(id, nil, nil)
+	require.Equal(t, codec.Append(nil, full), encoded)
+	for owner := range record.Owner(record.OwnerCount) {
+		sparse := new(record.LedgerEntry)
+		require.NoError(t, sparse.DecodeSparse(encoded, outline, owner))
+		require.Equal(t, full.ComputeRoot(id), sparse.ComputeRoot(id))
 		require.Equal(t, full.EndsEpoch(), sparse.EndsEpoch())
 		for index, item := range full.Records {
-			isJobRecord := item.Tag() == record.TagAssignment || item.Tag() == record.TagOutcome
-			require.Equal(t, item.Tag() == record.TagCountedVote || isJobRecord && !keepsJobs, sparse.Records[index] == nil)
+			isOmitted := item.Tag() == record.TagCountedVote
+			switch item := item.(type) {
+			case *record.Assignment:
+				isOmitted = item.Request.JobID.Device.Owner != owner
+			case *record.Outcome:
+				isOmitted = item.JobID.Device.Owner != owner
+			}
+			require.Equal(t, isOmitted, sparse.Records[index] == nil)
 			require.Equal(t, codec.Append(nil, item), codec.Append(nil, sparse.GetRecord(index)))
+			require.Equal(t, full.ProveRecord(id, index), sparse.ProveRecord(id, index))
 			expectedDigest, expectedOwner := full.FindVoteSubject(index)
-			digest, owner := sparse.FindVoteSubject(index)
-			require.Equal(t, []any{expectedDigest, expectedOwner}, []any{digest, owner})
+			digest, voter := sparse.FindVoteSubject(index)
+			require.Equal(t, []any{expectedDigest, expectedOwner}, []any{digest, voter})
 		}
 	}
 }
 
-func TestSparseDecodingAgreesAfterAnyAlteredByte(t *testing.T) {
-	records := newEntryWithEveryRecordType().Records
+func TestSparseEntryOfAnySizeAgreesWithTheFullOne(t *testing.T) {
 	vote := &record.CountedVote{Output: []byte("{}")}
 	vote.RequestDigest, vote.Worker = record.Digest{9}, record.WorkerID{Owner: 2, Index: 5}
-	// The second assignment has no relay, and must not inherit that of the first.
-	second := &record.Assignment{Request: record.Request{JobID: record.JobID{Device: record.DeviceID{Name: "gate"}}, Kernel: "k", Nonce: record.Nonce{1}}}
-	encoded := codec.Append(nil, consortium.NewEntry(nil, append(records, second, vote)...))
-	requireSparseAgreement(t, encoded)
-	for offset := range encoded {
-		requireSparseAgreement(t, encoded[:offset])
-		for _, mask := range []byte{0x01, 0x80} {
-			altered := slices.Clone(encoded)
-			altered[offset] ^= mask
-			requireSparseAgreement(t, altered)
-		}
+	other := &record.Assignment{Request: record.Request{JobID: record.JobID{Device: record.DeviceID{Owner: 3, Name: "gate"}}, Kernel: "k", Nonce: record.Nonce{1}}}
+	records := slices.Repeat(append(newEntryWithEveryRecordType().Records, other, vote), 5)
+	for count := range records {
+		requireSparseAgreement(t, &record.LedgerEntry{Records: records[:count]})
+	}
+}
+
+func TestSparseDecodingRejectsTruncatedInput(t *testing.T) {
+	encoded, outline := newEntryWithEveryRecordType().AppendWithOutline(record.ConsortiumID{1}, nil, nil)
+	for length := range encoded {
+		require.Error(t, new(record.LedgerEntry).DecodeSparse(encoded[:length], outline, 0))
+	}
+	for length := range outline {
+		require.Error(t, new(record.LedgerEntry).DecodeSparse(encoded, outline[:length], 0))
 	}
 }

@@ -34,8 +34,6 @@ type Codec struct {
 	output   []byte
 	input    cryptobyte.String
 	decoding bool
-	// skipping is true during Skip.
-	skipping bool
 	err      error
 }
 
@@ -106,20 +104,8 @@ func (c *Codec) Decoding() bool { return c.decoding }
 // HasInput reports whether decoding has bytes left to read. It is false after an error.
 func (c *Codec) HasInput() bool { return len(c.input) > 0 }
 
-// GetInput returns the bytes that decoding has yet to read.
-func (c *Codec) GetInput() []byte { return c.input }
-
-// Skip calls decode, which decodes from c without allocating: strings alias the input, and the pointers and list
-// capacities of its value are reused. If decode returns false, those bytes are read again. Skip returns its result.
-func (c *Codec) Skip(decode func() bool) bool {
-	input := c.input
-	c.skipping = true
-	isSkipped := decode()
-	if c.skipping = false; !isSkipped && c.err == nil {
-		c.input = input
-	}
-	return isSkipped
-}
+// GetOutputLength returns the length of the buffer that encoding appends to.
+func (c *Codec) GetOutputLength() int { return len(c.output) }
 
 // Err returns the first error of this pass.
 func (c *Codec) Err() error { return c.err }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"unicode/utf8"
-	"unsafe"
 )
 
 // MaxSafeInteger is the largest integer that every JSON parser represents exactly.
@@ -148,7 +147,7 @@ const minElementBytes = 16
 // List codes at most limit elements. An empty list decodes as nil.
 func List[T any](c *Codec, name string, list *[]T, limit int, codeElement func(*T, *Codec)) {
 	count := c.Length(name, len(*list), limit)
-	if c.decoding && count > 0 && !c.skipping {
+	if c.decoding && count > 0 {
 		*list = make([]T, 0, min(count, len(c.input)/minElementBytes+1))
 	}
 	for index := 0; index < count && c.err == nil; index++ {
@@ -162,7 +161,7 @@ func List[T any](c *Codec, name string, list *[]T, limit int, codeElement func(*
 
 // Pointer codes a value that is always present, allocating it when decoding.
 func Pointer[T any](c *Codec, name string, pointer **T, codeValue func(*T, *Codec)) {
-	if c.decoding && (*pointer == nil || !c.skipping) {
+	if c.decoding {
 		*pointer = new(T)
 	} else if *pointer == nil {
 		c.Failf("%s is missing", name)
@@ -195,11 +194,7 @@ func (c *Codec) Binary(name string, value *string, limit int) {
 	if c.decoding {
 		var raw []byte
 		c.Bytes(name, &raw, limit)
-		if c.skipping {
-			*value = unsafe.String(unsafe.SliceData(raw), len(raw))
-		} else {
-			*value = string(raw)
-		}
+		*value = string(raw)
 	} else {
 		c.Length(name, len(*value), limit)
 		c.output = append(c.output, *value...)

@@ -99,8 +99,7 @@ func (l *Ledger) fillGaps(entries []*record.LedgerEntry) error {
 			if !l.claimHeight(entry.Checkpoint.Height) {
 				continue
 			}
-			l.index.addEntry(entry)
-			if err := l.backfillWriter.addEntry(entry); err != nil {
+			if err := l.storeEntry(&l.backfillWriter, entry); err != nil {
 				return err
 			}
 			l.counters.backfilledEntries.Add(1)
@@ -166,14 +165,20 @@ func (l *Ledger) applyToWriters(operation func(*segmentWriter) error) error {
 	return nil
 }
 
+// storeEntry indexes entry and gives it to writer. The caller holds writeMutex.
+func (l *Ledger) storeEntry(writer *segmentWriter, entry *record.LedgerEntry) error {
+	encoded, outline := l.encoder.encodeEntry(l.directory.consortium, entry)
+	l.index.addEntry(entry, outline)
+	return writer.addEncodedEntry(&entry.Checkpoint, encoded)
+}
+
 // drainQueue indexes and encodes the entries that are queued now. The caller holds writeMutex.
 func (l *Ledger) drainQueue() error {
 	l.mutex.RLock()
 	queue := slices.Clone(l.recent.getQueue())
 	l.mutex.RUnlock()
 	for _, next := range queue {
-		l.index.addEntry(next.entry)
-		if err := l.appendWriter.addEntry(next.entry); err != nil {
+		if err := l.storeEntry(&l.appendWriter, next.entry); err != nil {
 			return err
 		}
 		l.mutex.Lock()

@@ -122,7 +122,7 @@ func (l *Ledger) verifyCopiedChunk(name string, copied storedChunk) error {
 	source, _ := l.findSegmentLocked(heights.First)
 	l.mutex.RUnlock()
 	if source.name == name {
-		if original, err := l.directory.readChunk(source, heights.First); err == nil {
+		if original, err := l.directory.readChunk(source, heights.First, nil); err == nil {
 			if original.header != copied.header || !bytes.Equal(original.body, copied.body) {
 				return fmt.Errorf("%w: heights %s differ from the ledger's", errAltered, heights)
 			}

@@ -40,6 +40,8 @@ func estimateMemoryBytes(entry *record.LedgerEntry) int {
 type heldEntry struct {
 	entry *record.LedgerEntry
 	bytes int
+	// buffer is nil unless the entry is the last that a scan decoded from it.
+	buffer *scanBuffer
 
 	votesOnce sync.Once
 	// votes locates the entry's votes, in ascending order of key. It is set by votesOnce.

@@ -26,23 +26,12 @@ type chunkBuilder struct {
 	body    []byte
 }
 
-func (b *chunkBuilder) extendHeights(height uint64) {
+func (b *chunkBuilder) addEncodedEntry(height uint64, encoded []byte) {
 	if len(b.raw) == 0 {
 		b.heights.First = height
 	}
 	b.heights.Last = height
-}
-
-func (b *chunkBuilder) addEncodedEntry(height uint64, encoded []byte) {
-	b.extendHeights(height)
 	b.raw = append(binary.BigEndian.AppendUint32(b.raw, uint32(len(encoded))), encoded...)
-}
-
-func (b *chunkBuilder) addEntry(entry *record.LedgerEntry) {
-	b.extendHeights(entry.Checkpoint.Height)
-	start := len(b.raw) + lengthBytes
-	b.raw = codec.Append(append(b.raw, 0, 0, 0, 0), entry)
-	binary.BigEndian.PutUint32(b.raw[start-lengthBytes:], uint32(len(b.raw)-start))
 }
 
 // takeChunk compresses the entries and empties the builder. The body is valid until the next call.
@@ -90,9 +79,9 @@ type rawChunk struct {
 	source segment
 }
 
-// decompressBlocks allocates block by block, so a false rawBytes alone cannot claim memory.
-func (c storedChunk) decompressBlocks() (raw []byte, err error) {
-	err = codec.Decode(c.body, codec.Func(func(decoder *codec.Codec) {
+// decompressBlocks appends to the empty raw. It allocates block by block, so a false rawBytes alone cannot claim memory.
+func (c storedChunk) decompressBlocks(raw []byte) ([]byte, error) {
+	err := codec.Decode(c.body, codec.Func(func(decoder *codec.Codec) {
 		for len(raw) < int(c.header.rawBytes) && decoder.Err() == nil {
 			var block []byte
 			decoder.Bytes("block", &block, maxChunkBytes)
@@ -107,9 +96,12 @@ func (c storedChunk) decompressBlocks() (raw []byte, err error) {
 	return raw, err
 }
 
-func (c storedChunk) decompress() (*rawChunk, error) {
+func (c storedChunk) decompress() (*rawChunk, error) { return c.decompressInto(nil) }
+
+// decompressInto uses the capacity of buffer.
+func (c storedChunk) decompressInto(buffer []byte) (*rawChunk, error) {
 	heights := c.header.getHeights()
-	raw, err := c.decompressBlocks()
+	raw, err := c.decompressBlocks(buffer[:0])
 	if err != nil {
 		return nil, fmt.Errorf("heights %s: %w", heights, err)
 	}
@@ -137,10 +129,13 @@ func decodeEntry(encoded []byte, height uint64) (*record.LedgerEntry, error) {
 	return checkDecodedEntry(entry, codec.Decode(encoded, entry), height)
 }
 
-// decodeSparseEntry is decodeEntry with record.LedgerEntry.DecodeSparse.
-func decodeSparseEntry(encoded []byte, height uint64, selectsDevice func(record.DeviceID) bool) (*record.LedgerEntry, error) {
-	entry := new(record.LedgerEntry)
-	return checkDecodedEntry(entry, entry.DecodeSparse(encoded, selectsDevice), height)
+// decodeSparseEntry is decodeEntry with record.LedgerEntry.DecodeSparse, if the index's value has the outline of encoded.
+// The entry's records do not alias encoded.
+func decodeSparseEntry(encoded []byte, height uint64, value []byte, owner record.Owner) (*record.LedgerEntry, error) {
+	if entry, outline := new(record.LedgerEntry), openOutline(value, encoded); outline != nil {
+		return checkDecodedEntry(entry, entry.DecodeSparse(encoded, outline, owner), height)
+	}
+	return decodeEntry(slices.Clone(encoded), height)
 }
 
 func checkDecodedEntry(entry *record.LedgerEntry, err error, height uint64) (*record.LedgerEntry, error) {

@@ -58,6 +58,14 @@ func openLedger(t *testing.T, fs vfs.FS) *Ledger {
 	return opened
 }
 
+func (w *segmentWriter) addEntry(entry *record.LedgerEntry) error {
+	return w.addEncodedEntry(&entry.Checkpoint, codec.Append(nil, entry))
+}
+
+func (b *chunkBuilder) addEntry(entry *record.LedgerEntry) {
+	b.addEncodedEntry(entry.Checkpoint.Height, codec.Append(nil, entry))
+}
+
 func appendEntries(t *testing.T, l *Ledger, entries []*record.LedgerEntry) {
 	t.Helper()
 	for _, entry := range entries {

@@ -103,7 +103,7 @@ func FuzzChunk(f *testing.F) {
 		stored, err := (&chunkBuilder{raw: raw}).takeChunk()
 		require.NoError(t, err)
 		stored.header.firstHeight, stored.header.entryCount = 1, entryCount
-		if decoded, err := (storedChunk{stored.header, raw}).decompressBlocks(); err == nil {
+		if decoded, err := (storedChunk{stored.header, raw}).decompressBlocks(nil); err == nil {
 			require.Len(t, decoded, len(raw))
 		}
 		if chunk, err := stored.decompress(); err == nil && entryCount > 0 {
@@ -133,7 +133,7 @@ func FuzzMetadata(f *testing.F) {
 
 func FuzzPostings(f *testing.F) {
 	var table postingTable
-	table.addEntry(getTestLog()[0])
+	table.addEntry(getTestLog()[0], nil)
 	require.NoError(f, table.encodeKeys(1, func(key, value []byte) error {
 		f.Add(slices.Clone(key), slices.Clone(value))
 		return nil

@@ -114,8 +114,8 @@ func (x *index) closeIndex(flush bool) (err error) {
 	return err
 }
 
-// addEntry adds the postings of entry. It blocks while both tables are full.
-func (x *index) addEntry(entry *record.LedgerEntry) {
+// addEntry adds the postings of entry, and its outline unless that is nil. It blocks while both tables are full.
+func (x *index) addEntry(entry *record.LedgerEntry, outline []byte) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for stopped := false; x.active.isFull(x.ledger.limits.tablePostings) && !stopped; {
@@ -133,7 +133,7 @@ func (x *index) addEntry(entry *record.LedgerEntry) {
 		}
 		x.mutex.Lock()
 	}
-	x.active.addEntry(entry)
+	x.active.addEntry(entry, outline)
 }
 
 // writeStore runs write on the store. Corruption replaces the store; another error stops the ledger.
@@ -246,11 +246,13 @@ func (x *index) rebuildTable(target *store, heights Range) error {
 		return err
 	}
 	var table postingTable
+	var encoder entryEncoder
 	done := Range{heights.First, heights.First - 1}
 	for entry, err := range l.ReadRange(heights) {
 		done.Last++
 		if err == nil {
-			table.addEntry(entry)
+			_, outline := encoder.encodeEntry(l.directory.consortium, entry)
+			table.addEntry(entry, outline)
 		} else if errors.Is(err, ErrNotFound) {
 			// The height is in a gap or pruned. Backfill indexes what it stores.
 			absent := RangeSet{{done.Last, heights.Last}}.Subtract(l.getStored()...)
@@ -281,7 +283,7 @@ func (x *index) rebuildTable(target *store, heights Range) error {
 
 // deletePruned deletes the keys that refer only to pruned heights.
 func (x *index) deletePruned(pruned RangeSet) error {
-	for start := []byte{0}; start != nil; {
+	for start := []byte{postingPrefix}; start != nil; {
 		err := x.writeStore(func(current *store) (err error) {
 			start, err = current.deleteKeys(start, pruned)
 			return err
@@ -290,7 +292,7 @@ func (x *index) deletePruned(pruned RangeSet) error {
 			return err
 		}
 	}
-	return nil
+	return x.writeStore(func(current *store) error { return current.deleteOutlines(pruned) })
 }
 
 // indexAnswer is the result of one search of the index.

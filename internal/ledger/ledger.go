@@ -133,6 +133,7 @@ type Ledger struct {
 	writeMutex     sync.Mutex
 	appendWriter   segmentWriter // guarded by writeMutex
 	backfillWriter segmentWriter // guarded by writeMutex
+	encoder        entryEncoder  // guarded by writeMutex
 	// savedSegments is the content of the file provenFileName.
 	savedSegments []provenSegment // guarded by writeMutex
 

@@ -23,6 +23,22 @@ const (
 	maxStepBytes = 1 << 20
 )
 
+// scanBuffer holds a chunk, unless that ends with a very large entry. Allocating each chunk of a scan would keep the
+// collector running, which delays the jobs.
+type scanBuffer [1 << 20]byte
+
+var scanBuffers = sync.Pool{New: func() any { return new(scanBuffer) }}
+
+// releaseEntries follows the last use of entries from readEntries, which are released in order. Their checkpoints and
+// decoded records stay valid.
+func releaseEntries(entries ...*heldEntry) {
+	for _, held := range entries {
+		if held.buffer != nil {
+			scanBuffers.Put(held.buffer)
+		}
+	}
+}
+
 // Position locates a record in the log.
 type Position struct {
 	Height uint64
@@ -36,12 +52,12 @@ const (
 	// useRecords reads only what the checkpoints' digests cover, so neither signatures nor votes.
 	useRecords entryUse = iota
 	useFewProofs
-	// useManyProofs builds the Merkle trees while it decodes, on several cores.
+	// useManyProofs hashes for the outcomes' proofs while it decodes, on several cores.
 	useManyProofs
 )
 
-// OutcomeReader starts the scans of one ledger, and bounds the cores that they use together. It uses no index, and
-// is safe for concurrent use.
+// OutcomeReader starts the scans of one ledger, and bounds the cores that they use together. It is safe for
+// concurrent use.
 type OutcomeReader struct {
 	ledger     *Ledger
 	slots      *semaphore.Weighted
@@ -76,18 +92,18 @@ func (r *OutcomeReader) runStep(ctx context.Context, owner record.Owner, step fu
 
 // readEntries returns consecutive entries of heights that include anchorHeight, which is one of its ends. Its errors
 // are those of ReadEntry, and ErrIndexing. It leaves the ledger's caches unchanged. The entries may be sparse, with
-// only the jobs of selectsDevice.
-func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entryUse, selectsDevice func(record.DeviceID) bool) ([]*heldEntry, error) {
+// only the jobs of owner, unless that is nil.
+func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entryUse, owner *record.Owner) ([]*heldEntry, error) {
 	l := r.ledger
 	if l.hasUncheckedHeight([]uint64{anchorHeight}) {
 		sendSignal(l.chainCheckDue)
 		return nil, ErrIndexing
 	}
-	held, chunk, err := l.loadHeight(anchorHeight)
+	held, _, err := l.locateEntry(anchorHeight)
 	if err != nil {
 		return nil, err
-	} else if chunk != nil {
-		return r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)}, use, selectsDevice)
+	} else if held == nil {
+		return r.readStoredEntries(heights, anchorHeight, use, owner)
 	}
 	var entries []*heldEntry
 	for byteCount := 0; held != nil && byteCount < maxStepBytes && heights.Contains(held.entry.Checkpoint.Height); {
@@ -97,13 +113,35 @@ func (r *OutcomeReader) readEntries(heights Range, anchorHeight uint64, use entr
 	return entries, nil
 }
 
+func (r *OutcomeReader) readStoredEntries(heights Range, anchorHeight uint64, use entryUse, owner *record.Owner) ([]*heldEntry, error) {
+	body, raw := scanBuffers.Get().(*scanBuffer), scanBuffers.Get().(*scanBuffer)
+	held, chunk, err := r.ledger.loadHeight(anchorHeight, chunkBuffers{body[:], raw[:]})
+	if scanBuffers.Put(body); chunk == nil {
+		return []*heldEntry{held}, err
+	}
+	entries, err := r.decodeEntries(chunk, Range{max(heights.First, chunk.heights.First), min(heights.Last, chunk.heights.Last)}, use, owner)
+	if err != nil {
+		return nil, err
+	}
+	last := entries[len(entries)-1]
+	last.buffer, last.bytes = raw, last.bytes+max(len(raw), chunk.bytes)
+	return entries, nil
+}
+
 // decodeEntries returns heights of chunk, verified as far as use requires.
-func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse, selectsDevice func(record.DeviceID) bool) ([]*heldEntry, error) {
+func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse, owner *record.Owner) ([]*heldEntry, error) {
 	l, id := r.ledger, r.ledger.directory.consortium
+	decode := decodeEntry
+	if owner != nil {
+		outlines := l.index.findOutlines(heights)
+		decode = func(encoded []byte, height uint64) (*record.LedgerEntry, error) {
+			return decodeSparseEntry(encoded, height, outlines[height-heights.First], *owner)
+		}
+	}
 	if use == useRecords && !chunk.source.isTrusted {
 		// One checkpoint's signatures and the chain of digests prove all records, at a quarter of the cost.
 		entries, err := r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-			entry, err := decodeSparseEntry(encoded, height, selectsDevice)
+			entry, err := decode(encoded, height)
 			if err == nil && (int(entry.Checkpoint.RecordCount) != len(entry.Records) || entry.Checkpoint.RecordsRoot != entry.ComputeRoot(id)) {
 				err = errAltered
 			}
@@ -114,15 +152,18 @@ func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryU
 		}
 	}
 	return r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-		entry, err := decodeSparseEntry(encoded, height, selectsDevice)
+		entry, err := decode(encoded, height)
 		entry, err = l.checkStoredEntry(chunk.source, height, entry, err)
 		held := &heldEntry{entry: entry}
 		if err == nil && use == useManyProofs {
 			entry.ComputeRoot(id)
 			held.votesOnce.Do(held.sortVotes)
-			for _, item := range entry.Records {
-				if batch, ok := item.(*record.VoteBatch); ok {
-					batch.ComputeRoot(id)
+			for index, item := range entry.Records {
+				switch item := item.(type) {
+				case *record.Outcome:
+					entry.HashSubtree(id, index)
+				case *record.VoteBatch:
+					item.ComputeRoot(id)
 				}
 			}
 		}
@@ -147,11 +188,10 @@ func (r *OutcomeReader) decodeConcurrently(chunk *rawChunk, heights Range, decod
 	var takenCount atomic.Uint64
 	decodeRemaining := func() {
 		for index := takenCount.Add(1) - 1; index < uint64(len(entries)); index = takenCount.Add(1) - 1 {
-			encoded := chunk.getEncodedEntry(heights.First + index)
-			if entries[index], failures[index] = decode(encoded, heights.First+index); failures[index] != nil {
+			if entries[index], failures[index] = decode(chunk.getEncodedEntry(heights.First+index), heights.First+index); failures[index] != nil {
 				return
 			}
-			entries[index].bytes = len(encoded) + estimateMemoryBytes(entries[index].entry)
+			entries[index].bytes = estimateMemoryBytes(entries[index].entry)
 		}
 	}
 	var helpers sync.WaitGroup
@@ -210,7 +250,7 @@ func (r *OutcomeReader) findResumePositions(ctx context.Context, payer record.Ow
 	for height := firstHeight; err == nil && clockMs <= deadlineMs && height <= r.ledger.GetLastHeight(); {
 		var entries []*heldEntry
 		err = r.runStep(ctx, payer, func() (err error) {
-			entries, err = r.readEntries(Range{height, AllHeights.Last}, height, useRecords, func(record.DeviceID) bool { return true })
+			entries, err = r.readEntries(Range{height, AllHeights.Last}, height, useRecords, nil)
 			return err
 		})
 		for index := 0; err == nil && index < len(entries); index, height = index+1, height+1 {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxVoteWindowBytes bounds the decoded entries that a scan keeps for the votes of later outcomes.
-	maxVoteWindowBytes = 8 << 20
+	maxVoteWindowBytes = 12 << 20
 	// readAheadBytes estimates a decoded chunk.
 	readAheadBytes = 2 << 20
 	// openJobBytes estimates the heap that an element of OutcomeScan.openJobs retains.
@@ -109,7 +109,7 @@ func (s *OutcomeScan) newRead(ctx context.Context, height uint64) func() ([]*hel
 	}
 	return sync.OnceValues(func() (entries []*heldEntry, err error) {
 		err = s.reader.runStep(ctx, s.options.Owner, func() (err error) {
-			entries, err = s.reader.readEntries(Range{height, AllHeights.Last}, height, use, s.isSelected)
+			entries, err = s.reader.readEntries(Range{height, AllHeights.Last}, height, use, &s.options.Owner)
 			return err
 		})
 		return entries, err
@@ -134,6 +134,7 @@ func (s *OutcomeScan) readForward(ctx context.Context) error {
 	previous, _, _ := s.reader.ledger.locateEntry(s.next.Height - 1)
 	for len(s.voteWindow) > 0 && (s.voteWindowBytes > maxVoteWindowBytes || !s.options.WithVotes || previous != nil) {
 		s.voteWindowBytes -= s.voteWindow[0].bytes
+		releaseEntries(s.voteWindow[0])
 		s.voteWindow[0], s.voteWindow = nil, s.voteWindow[1:]
 	}
 	for _, held := range entries {
@@ -198,7 +199,7 @@ func (s *OutcomeScan) readBackward() error {
 	if s.lowestHeight <= 1 {
 		return fmt.Errorf("the outcome at height %d and index %d has no assignment", s.next.Height, s.next.Index)
 	}
-	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1, useRecords, s.isSelected)
+	entries, err := s.reader.readEntries(Range{1, s.lowestHeight - 1}, s.lowestHeight-1, useRecords, &s.options.Owner)
 	if err != nil {
 		return fmt.Errorf("assignment of the outcome at height %d: %w", s.next.Height, err)
 	}
@@ -215,6 +216,7 @@ func (s *OutcomeScan) readBackward() error {
 		}
 	}
 	s.lowestHeight -= uint64(len(entries))
+	releaseEntries(entries...)
 	return nil
 }
 

@@ -75,12 +75,13 @@ const tableBucketBits = 14
 
 func (t term) getBucket() uint64 { return uint64(t) >> (64 - tableBucketBits) }
 
-// postingTable is a hash table of postings. It holds no pointers for the garbage collector to scan.
+// postingTable is a hash table of postings. Those hold no pointers for the garbage collector to scan.
 type postingTable struct {
 	heights RangeSet
 	// buckets and postingNode.previous hold an index into nodes plus 1, or 0 for none.
-	buckets [1 << tableBucketBits]uint32
-	nodes   []postingNode
+	buckets  [1 << tableBucketBits]uint32
+	nodes    []postingNode
+	outlines []storedOutline
 }
 
 type postingNode struct {
@@ -91,7 +92,10 @@ type postingNode struct {
 
 func (t *postingTable) isFull(maxPostings int) bool { return len(t.nodes) >= maxPostings }
 
-func (t *postingTable) addEntry(entry *record.LedgerEntry) {
+func (t *postingTable) addEntry(entry *record.LedgerEntry, outline []byte) {
+	if outline != nil {
+		t.outlines = append(t.outlines, storedOutline{entry.Checkpoint.Height, outline})
+	}
 	t.heights = t.heights.Add(Range{entry.Checkpoint.Height, entry.Checkpoint.Height})
 	visitPostings(entry, t.addPosting)
 }
@@ -100,6 +104,15 @@ func (t *postingTable) addPosting(added term, posting uint64) {
 	bucket := &t.buckets[added.getBucket()]
 	t.nodes = append(t.nodes, postingNode{added, posting, *bucket})
 	*bucket = uint32(len(t.nodes))
+}
+
+// estimateBytes estimates the size of the table's Pebble batch.
+func (t *postingTable) estimateBytes() int {
+	bytes := len(t.nodes) * keyBytes
+	for _, outline := range t.outlines {
+		bytes += 2*outlineKeyBytes + len(outline.value)
+	}
+	return bytes
 }
 
 // clearTable empties the table and keeps its memory.
@@ -119,16 +132,22 @@ func (t *postingTable) appendPostings(postings []uint64, searched term) []uint64
 //	key:   'p' | term (8) | highest posting (8) | table number (4)
 //	value: the distances to the lower postings, as unsigned varints
 const (
+	postingPrefix  = 'p'
 	keyPrefixBytes = 1 + 8
 	keyBytes       = keyPrefixBytes + 8 + 4
 )
 
 func (t term) appendKeyPrefix(key []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(key, 'p'), uint64(t))
+	return binary.BigEndian.AppendUint64(append(key, postingPrefix), uint64(t))
 }
 
-// encodeKeys calls set with each Pebble key and value, in ascending order of key.
+// encodeKeys calls set with each Pebble key and value. Those of postings are in ascending order.
 func (t *postingTable) encodeKeys(tableNumber uint32, set func(key, value []byte) error) error {
+	for _, outline := range t.outlines {
+		if err := set(encodeOutlineKey(outline.height), outline.value); err != nil {
+			return err
+		}
+	}
 	var nodes []postingNode
 	var key, value []byte
 	for _, next := range &t.buckets {

@@ -36,7 +36,7 @@ func (l *Ledger) holdEntry(height uint64) (*heldEntry, error) {
 	}
 	chunk, found := l.chunkCache.findValue(height)
 	if !found || chunk.source.name != holder.name {
-		if held, chunk, err = l.loadHeight(height); chunk == nil {
+		if held, chunk, err = l.loadHeight(height, chunkBuffers{}); chunk == nil {
 			return held, err
 		}
 		l.chunkCache.addValue(chunk.heights, chunk, chunk.bytes)
@@ -97,9 +97,12 @@ func (l *Ledger) locateEntry(height uint64) (*heldEntry, segment, error) {
 	return nil, segment{}, fmt.Errorf("height %d: %w", height, cause)
 }
 
+// chunkBuffers is memory for one chunk. The zero value makes a read allocate.
+type chunkBuffers struct{ body, raw []byte }
+
 // loadHeight returns the entry at height if it is recent, and otherwise its chunk from disk. It
 // repairs a segment that it finds corrupt.
-func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
+func (l *Ledger) loadHeight(height uint64, buffers chunkBuffers) (*heldEntry, *rawChunk, error) {
 	for attempt := 1; ; attempt++ {
 		held, holder, err := l.locateEntry(height)
 		if held != nil || err != nil {
@@ -107,11 +110,11 @@ func (l *Ledger) loadHeight(height uint64) (*heldEntry, *rawChunk, error) {
 		}
 		l.counters.chunkReads.Add(1)
 		l.chunkReadSlots <- struct{}{}
-		stored, err := l.directory.readChunk(holder, height)
+		stored, err := l.directory.readChunk(holder, height, buffers.body)
 		<-l.chunkReadSlots
 		if err == nil {
 			var chunk *rawChunk
-			if chunk, err = stored.decompress(); err == nil {
+			if chunk, err = stored.decompressInto(buffers.raw); err == nil {
 				chunk.source = holder
 				return nil, chunk, nil
 			}
@@ -165,7 +168,7 @@ func iterateRange(l *Ledger, heights Range, decode func(segment, []byte, uint64)
 			var err error
 			if chunk == nil || !chunk.heights.Contains(height) {
 				var held *heldEntry
-				if held, chunk, err = l.loadHeight(height); held != nil {
+				if held, chunk, err = l.loadHeight(height, chunkBuffers{}); held != nil {
 					entry = held.entry
 				}
 			}

@@ -81,6 +81,8 @@ type segmentFile struct {
 	requestedBytes int64
 	// scanLimitBytes is the value of requestedBytes at which scanChunks stops.
 	scanLimitBytes int64
+	// buffer, unless nil, holds the result of each read that fits, until the next.
+	buffer []byte
 }
 
 func (d directory) openSegment(name string) (*segmentFile, error) {
@@ -96,7 +98,7 @@ func (f *segmentFile) readBytes(offset, length int64) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file", errCorrupt, length, offset)
 	}
 	f.requestedBytes += length
-	data := make([]byte, length)
+	data := slices.Grow(f.buffer[:0], int(length))[:length]
 	if count, err := f.ReadAt(data, offset); count < len(data) {
 		if err = classifyReadError(err); errors.Is(err, errUnreadable) {
 			f.readErr = err
@@ -301,7 +303,7 @@ func (d directory) loadSegmentsContext(ctx context.Context) ([]segment, error) {
 }
 
 // readChunk reads the chunk of s that holds height.
-func (d directory) readChunk(s segment, height uint64) (storedChunk, error) {
+func (d directory) readChunk(s segment, height uint64, buffer []byte) (storedChunk, error) {
 	file, err := d.openSegment(s.name)
 	if err != nil {
 		return storedChunk{}, err
@@ -315,5 +317,6 @@ func (d directory) readChunk(s segment, height uint64) (storedChunk, error) {
 	if index == len(chunks) || !chunks[index].heights.Contains(height) {
 		return storedChunk{}, fmt.Errorf("%w: no chunk holds height %d", errCorrupt, height)
 	}
+	file.buffer = buffer
 	return file.readChunk(chunks[index], s.marker)
 }

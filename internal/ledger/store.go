@@ -234,7 +234,7 @@ func (s *store) commitBatch(batch *pebble.Batch) error {
 }
 
 func (s *store) writeTable(table *postingTable) error {
-	batch := s.db.NewBatchWithSize(len(table.nodes) * keyBytes)
+	batch := s.db.NewBatchWithSize(table.estimateBytes())
 	defer batch.Close()
 	s.state.tableCount++
 	s.state.covered = s.state.covered.Add(table.heights...)

@@ -31,15 +31,15 @@ type segmentWriter struct {
 	unsyncedData, unsyncedName bool
 }
 
-func (w *segmentWriter) addEntry(entry *record.LedgerEntry) error {
-	if entry.Checkpoint.Height != w.builder.heights.Last+1 {
+func (w *segmentWriter) addEncodedEntry(checkpoint *record.Checkpoint, encoded []byte) error {
+	if checkpoint.Height != w.builder.heights.Last+1 {
 		if err := w.flushChunk(); err != nil {
 			return err
 		}
 	}
-	w.builder.addEntry(entry)
+	w.builder.addEncodedEntry(checkpoint.Height, encoded)
 	if w.isTrusted {
-		w.digests = append(w.digests, w.directory.consortium.Hash(&entry.Checkpoint))
+		w.digests = append(w.digests, w.directory.consortium.Hash(checkpoint))
 	}
 	if len(w.builder.raw) < w.limits.chunkBytes {
 		return nil

@@ -59,6 +59,14 @@ func (t Tree[H]) Root() H {
 	return t.levels[len(t.levels)-1][0]
 }
 
+// GetLevel returns the roots of the subtrees of 1<<level leaves. The tree over those has the same root, and the rest of each path.
+func (t Tree[H]) GetLevel(level int) []H {
+	if len(t.levels) == 0 {
+		return nil
+	}
+	return t.levels[min(level, len(t.levels)-1)]
+}
+
 // Path returns the inclusion path of the leaf at index, from the leaf upward.
 func (t Tree[H]) Path(index int) []H {
 	if len(t.levels) == 1 {

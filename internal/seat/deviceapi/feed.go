@@ -28,6 +28,8 @@ const (
 	maxOwnerFeeds     = 128
 	// minFeedInterval bounds the writes of a stream that has caught up, whatever the rate of entries.
 	minFeedInterval = 4 * time.Millisecond
+	// maxPageTime bounds how long a result waits for others to fill its response.
+	maxPageTime = 20 * time.Millisecond
 )
 
 // feedStreams counts and wakes the open streams.
@@ -226,14 +228,17 @@ func (f *feedStream) sendResponses(ctx context.Context, send func(*devicev1.Watc
 	}
 }
 
-// readResponse advances the scan by one step. The response is nil if that has no result.
-func (f *feedStream) readResponse(ctx context.Context) (*devicev1.WatchResultsResponse, error) {
+// readResponse advances the scan by up to one page. The response is nil if that has no result.
+func (f *feedStream) readResponse(ctx context.Context) (_ *devicev1.WatchResultsResponse, err error) {
 	var certificates []*record.Certificate
-	outputBytes := 0
-	err := f.scan.Advance(ctx, func(next *record.Certificate) bool {
-		certificates, outputBytes = append(certificates, next), outputBytes+len(next.Outcome.Record.Output)
-		return len(certificates) < feed.MaxPageResults && outputBytes < feed.MaxPageOutputBytes
-	})
+	outputBytes, hasRoom := 0, true
+	for start := time.Now(); err == nil && hasRoom; hasRoom = hasRoom && !f.scan.IsAtEnd() && time.Since(start) < maxPageTime {
+		err = f.scan.Advance(ctx, func(next *record.Certificate) bool {
+			certificates, outputBytes = append(certificates, next), outputBytes+len(next.Outcome.Record.Output)
+			hasRoom = len(certificates) < feed.MaxPageResults && outputBytes < feed.MaxPageOutputBytes
+			return hasRoom
+		})
+	}
 	heldBytes := f.scan.EstimateMemoryBytes()
 	getCall(ctx).lease.AddHeldBytes(heldBytes - f.heldBytes)
 	switch f.heldBytes = heldBytes; {

@@ -30,6 +30,7 @@ var (
 	ownerList        = flag.String("owners", "0", "indexes of the owners whose feeds to follow")
 	idleTimeout      = flag.Duration("idle-timeout", 5*time.Second, "end a feed this long after its last result")
 	batchPause       = flag.Duration("pause", 0, "sleep after each batch, as a slow consumer")
+	endsAtStart      = flag.Bool("end-at-start", false, "end a feed at its first result after the start, without checking the sequences")
 )
 
 // tally holds what all feeds have received.
@@ -92,7 +93,9 @@ func (t *tally) followFeed(ctx context.Context, consumer *client.Client, reader 
 		if err != nil && !errors.Is(err, context.Canceled) {
 			return err
 		} else if err == nil && len(batch.Results) > 0 {
-			t.addResults(batch.Results)
+			if t.addResults(batch.Results) && *endsAtStart {
+				break
+			}
 			idleTimer.Reset(*batchPause + *idleTimeout)
 			time.Sleep(*batchPause)
 		}
@@ -100,7 +103,8 @@ func (t *tally) followFeed(ctx context.Context, consumer *client.Client, reader 
 	return nil
 }
 
-func (t *tally) addResults(results []client.WatchedResult) {
+// addResults reports whether any feed has had a result after startTime.
+func (t *tally) addResults(results []client.WatchedResult) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lastTime = time.Now()
@@ -110,6 +114,7 @@ func (t *tally) addResults(results []client.WatchedResult) {
 		}
 		t.sequences[result.JobID.Device] = append(t.sequences[result.JobID.Device], result.JobID.Sequence)
 	}
+	return len(t.delays) > 0
 }
 
 // printSummary fails unless each device's sequences are consecutive from 1.
@@ -119,7 +124,7 @@ func (t *tally) printSummary() error {
 		resultCount += len(sequences)
 		slices.Sort(sequences)
 		for index, sequence := range sequences {
-			if sequence != uint64(index+1) {
+			if sequence != uint64(index+1) && !*endsAtStart {
 				return fmt.Errorf("device %s has sequence %d, expected %d", device.Name, sequence, index+1)
 			}
 		}
