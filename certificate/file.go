@@ -126,11 +126,14 @@ func DetectFormat(data []byte) (string, error) {
 	return header.Format, err
 }
 
-func encodeFile(file any) ([]byte, error) {
+// fileIndent is that of a file for people to read.
+const fileIndent = "  "
+
+func encodeFile(file any, indent string) ([]byte, error) {
 	var buffer bytes.Buffer
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
-	encoder.SetIndent("", "  ")
+	encoder.SetIndent("", indent)
 	err := encoder.Encode(file)
 	return buffer.Bytes(), err
 }

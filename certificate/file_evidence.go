@@ -90,7 +90,7 @@ func MarshalJobEvidence(m *manifest.Manifest, evidence *record.Evidence, request
 	if evidence.Forgery != nil {
 		file.Version, file.Forgery = forgeryVersion, newForgeryJSON(m, evidence.Forgery)
 	}
-	return encodeFile(file)
+	return encodeFile(file, fileIndent)
 }
 
 // UnmarshalEvidence reads an evidence file of the consortium of m. The result is unverified: pass it

@@ -37,7 +37,7 @@ func newEvent(m *manifest.Manifest, eventType, id, cursor string, data any) clou
 
 func newResultEvent(m *manifest.Manifest, result client.WatchedResult) (cloudEvent, error) {
 	proof := result.Certificate
-	file, err := certificate.Marshal(m, proof)
+	file, err := certificate.MarshalCompact(m, proof)
 	if err != nil {
 		return cloudEvent{}, err
 	}

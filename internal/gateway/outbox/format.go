@@ -149,7 +149,7 @@ type Result struct {
 	JobID string
 	// Failure is empty if the job is certified. Otherwise it is the outcome's status, or why there is no outcome.
 	Failure string
-	// Certificate is the file that certificate.Marshal writes, whose format every later release reads.
+	// Certificate is the file that certificate.MarshalCompact writes, whose format every later release reads.
 	Certificate []byte
 }
 

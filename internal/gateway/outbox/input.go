@@ -6,9 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
+
+// hashPartBytes takes about 0.1 ms to hash, which is all that follows the last byte of an input.
+const hashPartBytes = 128 << 10
 
 // Input is a received input, in memory or in a file. It must go to Outbox.Accept, or be discarded.
 type Input struct {
@@ -40,8 +45,7 @@ func (o *Outbox) ReadInput(source io.Reader, expectedBytes, maxBytes int64) (*In
 	if expectedBytes > maxBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes, and the kernel's limit is %d", ErrInputTooLarge, expectedBytes, maxBytes)
 	}
-	hash := sha256.New()
-	source = io.TeeReader(io.LimitReader(sourceReader{source}, maxBytes+1), hash)
+	source = io.LimitReader(sourceReader{source}, maxBytes+1)
 	input := &Input{outbox: o}
 	var err error
 	if expectedBytes >= 0 {
@@ -49,7 +53,7 @@ func (o *Outbox) ReadInput(source io.Reader, expectedBytes, maxBytes int64) (*In
 	} else if input.data, err = io.ReadAll(io.LimitReader(source, maxInlineBytes+1)); err == nil && len(input.data) > maxInlineBytes {
 		err = input.read(source, input.data, 0, maxBytes)
 	} else {
-		input.ByteCount = int64(len(input.data))
+		input.ByteCount, input.Digest = int64(len(input.data)), sha256.Sum256(input.data)
 	}
 	switch {
 	case err != nil:
@@ -62,7 +66,6 @@ func (o *Outbox) ReadInput(source io.Reader, expectedBytes, maxBytes int64) (*In
 		input.Discard()
 		return nil, err
 	}
-	hash.Sum(input.Digest[:0])
 	return input, nil
 }
 
@@ -70,6 +73,8 @@ func (o *Outbox) ReadInput(source io.Reader, expectedBytes, maxBytes int64) (*In
 func (i *Input) read(source io.Reader, prefix []byte, minBytes, maxBytes int64) (err error) {
 	o := i.outbox
 	source = io.MultiReader(bytes.NewReader(prefix), source)
+	hash := sha256.New()
+	defer func() { hash.Sum(i.Digest[:0]) }()
 	if maxBytes > maxInlineBytes && o.receiveMemory.TryAcquire(maxBytes) {
 		i.heldBytes = maxBytes
 	} else if maxBytes > maxInlineBytes {
@@ -77,25 +82,49 @@ func (i *Input) read(source io.Reader, prefix []byte, minBytes, maxBytes int64) 
 			return err
 		}
 		i.data, i.fileIndex = nil, o.lastIndex.Add(1)
-		i.ByteCount, err = o.store.writeInputFile(i.fileIndex, source)
+		i.ByteCount, err = o.store.writeInputFile(i.fileIndex, io.TeeReader(source, hash))
 		return err
 	}
 	if minBytes < maxBytes {
-		i.data, err = io.ReadAll(source)
+		i.data, err = io.ReadAll(io.TeeReader(source, hash))
 	} else {
 		// The further byte shows a source that is longer than expected.
-		i.data = make([]byte, maxBytes+1)
-		var byteCount int
-		if byteCount, err = io.ReadFull(source, i.data); !errors.Is(err, ErrIncompleteInput) {
-			err = nil
-		}
-		i.data = i.data[:byteCount]
+		i.data, err = readAndHash(source, make([]byte, maxBytes+1), hash)
 	}
 	if i.ByteCount = int64(len(i.data)); i.ByteCount < i.heldBytes {
 		o.receiveMemory.Release(i.heldBytes - i.ByteCount)
 		i.heldBytes = i.ByteCount
 	}
 	return err
+}
+
+// readAndHash fills buffer until source ends. It hashes each part while the next arrives, since a fast link takes as long as the hash.
+func readAndHash(source io.Reader, buffer []byte, hash io.Writer) (data []byte, err error) {
+	var hashing sync.WaitGroup
+	parts := make(chan []byte, len(buffer)/hashPartBytes+1)
+	hashParts := func() {
+		for part := range parts {
+			_, _ = hash.Write(part) // A hash has no errors.
+		}
+	}
+	if len(buffer) > 2*hashPartBytes {
+		hashing.Go(hashParts)
+	} else {
+		defer hashParts()
+	}
+	for part := range slices.Chunk(buffer, hashPartBytes) {
+		var byteCount int
+		byteCount, err = io.ReadFull(source, part)
+		parts <- part[:byteCount]
+		if data = buffer[:len(data)+byteCount]; err != nil {
+			break
+		}
+	}
+	close(parts)
+	if hashing.Wait(); !errors.Is(err, ErrIncompleteInput) {
+		err = nil
+	}
+	return data, err
 }
 
 // Discard frees the input's memory or file.

@@ -266,7 +266,7 @@ func (j *Job) handleEnd(outcome *client.Result, err error) {
 		m := o.options.Client.GetManifest()
 		result.sequence = outcome.JobID.Sequence
 		result.JobID = m.FindEpoch(outcome.Certificate.GetEpoch()).FormatJobID(outcome.JobID)
-		if result.Certificate, err = certificate.Marshal(m, outcome.Certificate); err == nil && outcome.Status != record.StatusCertified {
+		if result.Certificate, err = certificate.MarshalCompact(m, outcome.Certificate); err == nil && outcome.Status != record.StatusCertified {
 			result.Failure = outcome.Status.String()
 		}
 	}
