@@ -129,11 +129,11 @@ func decodeEntry(encoded []byte, height uint64) (*record.LedgerEntry, error) {
 	return checkDecodedEntry(entry, codec.Decode(encoded, entry), height)
 }
 
-// decodeSparseEntry is decodeEntry with record.LedgerEntry.DecodeSparse, if the index's value has the outline of encoded.
-// The entry's records do not alias encoded.
-func decodeSparseEntry(encoded []byte, height uint64, value []byte, owner record.Owner) (*record.LedgerEntry, error) {
-	if entry, outline := new(record.LedgerEntry), openOutline(value, encoded); outline != nil {
-		return checkDecodedEntry(entry, entry.DecodeSparse(encoded, outline, owner), height)
+// decodeSparseEntry is decodeEntry with record.LedgerEntry.DecodeSparse, if owner is not nil and the index's value
+// has the outline of encoded. The entry's records do not alias encoded.
+func decodeSparseEntry(encoded []byte, height uint64, value []byte, owner *record.Owner) (*record.LedgerEntry, error) {
+	if entry, outline := new(record.LedgerEntry), openOutline(value, encoded); outline != nil && owner != nil {
+		return checkDecodedEntry(entry, entry.DecodeSparse(encoded, outline, *owner), height)
 	}
 	return decodeEntry(slices.Clone(encoded), height)
 }

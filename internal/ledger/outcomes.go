@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,8 +16,8 @@ import (
 const (
 	// coresPerScanSlot leaves about two thirds of the cores to the jobs, however many scans run.
 	coresPerScanSlot = 3
-	// maxOwnerSteps bounds how many steps of one owner wait for a slot before a step of another.
-	maxOwnerSteps = 4
+	// maxQueuedSteps bounds how many steps of one owner wait for a slot before a step of another.
+	maxQueuedSteps = 3
 	// maxStepBytes bounds the recent entries of one step. Stored entries are read one chunk at a time.
 	maxStepBytes = 1 << 20
 )
@@ -52,7 +51,7 @@ const (
 	// useRecords reads only what the checkpoints' digests cover, so neither signatures nor votes.
 	useRecords entryUse = iota
 	useFewProofs
-	// useManyProofs hashes for the outcomes' proofs while it decodes, on several cores.
+	// useManyProofs hashes for the outcomes' proofs while it decodes, ahead of the scan.
 	useManyProofs
 )
 
@@ -60,6 +59,7 @@ const (
 // concurrent use.
 type OutcomeReader struct {
 	ledger     *Ledger
+	slotCount  int
 	slots      *semaphore.Weighted
 	ownerSteps [record.OwnerCount]*semaphore.Weighted
 
@@ -72,9 +72,9 @@ type OutcomeReader struct {
 // NewOutcomeReader returns an OutcomeReader of l.
 func NewOutcomeReader(l *Ledger) *OutcomeReader {
 	slotCount := (runtime.GOMAXPROCS(0) + coresPerScanSlot - 1) / coresPerScanSlot
-	r := &OutcomeReader{ledger: l, slots: semaphore.NewWeighted(int64(slotCount)), resumeTurn: semaphore.NewWeighted(1)}
+	r := &OutcomeReader{ledger: l, slotCount: slotCount, slots: semaphore.NewWeighted(int64(slotCount)), resumeTurn: semaphore.NewWeighted(1)}
 	for owner := range r.ownerSteps {
-		r.ownerSteps[owner] = semaphore.NewWeighted(maxOwnerSteps)
+		r.ownerSteps[owner] = semaphore.NewWeighted(int64(slotCount + maxQueuedSteps))
 	}
 	return r
 }
@@ -123,6 +123,9 @@ func (r *OutcomeReader) readStoredEntries(heights Range, anchorHeight uint64, us
 	if err != nil {
 		return nil, err
 	}
+	for index := 0; use == useManyProofs && index < len(entries); index++ {
+		entries[index].prepareProofs(r.ledger.directory.consortium)
+	}
 	last := entries[len(entries)-1]
 	last.buffer, last.bytes = raw, last.bytes+max(len(raw), chunk.bytes)
 	return entries, nil
@@ -130,80 +133,53 @@ func (r *OutcomeReader) readStoredEntries(heights Range, anchorHeight uint64, us
 
 // decodeEntries returns heights of chunk, verified as far as use requires.
 func (r *OutcomeReader) decodeEntries(chunk *rawChunk, heights Range, use entryUse, owner *record.Owner) ([]*heldEntry, error) {
-	l, id := r.ledger, r.ledger.directory.consortium
-	decode := decodeEntry
-	if owner != nil {
-		outlines := l.index.findOutlines(heights)
-		decode = func(encoded []byte, height uint64) (*record.LedgerEntry, error) {
-			return decodeSparseEntry(encoded, height, outlines[height-heights.First], *owner)
+	l, outlines := r.ledger, r.ledger.index.findOutlines(heights)
+	entries := make([]*heldEntry, len(outlines))
+	for index := range entries {
+		height := heights.First + uint64(index)
+		entry, err := decodeSparseEntry(chunk.getEncodedEntry(height), height, outlines[index], owner)
+		if err != nil {
+			_, err = l.checkStoredEntry(chunk.source, height, nil, err)
+			return nil, err
+		}
+		entries[index] = &heldEntry{entry: entry, bytes: estimateMemoryBytes(entry)}
+	}
+	// One checkpoint's signatures and the chain of digests prove all records.
+	if chunk.source.isTrusted || use == useRecords && l.isSignedChain(entries) {
+		return entries, nil
+	}
+	for _, held := range entries {
+		if _, err := l.checkStoredEntry(chunk.source, held.entry.Checkpoint.Height, held.entry, nil); err != nil {
+			return nil, err
 		}
 	}
-	if use == useRecords && !chunk.source.isTrusted {
-		// One checkpoint's signatures and the chain of digests prove all records, at a quarter of the cost.
-		entries, err := r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-			entry, err := decode(encoded, height)
-			if err == nil && (int(entry.Checkpoint.RecordCount) != len(entry.Records) || entry.Checkpoint.RecordsRoot != entry.ComputeRoot(id)) {
-				err = errAltered
-			}
-			return &heldEntry{entry: entry}, err
-		})
-		if err == nil && l.isSignedChain(entries) {
-			return entries, nil
-		}
-	}
-	return r.decodeConcurrently(chunk, heights, func(encoded []byte, height uint64) (*heldEntry, error) {
-		entry, err := decode(encoded, height)
-		entry, err = l.checkStoredEntry(chunk.source, height, entry, err)
-		held := &heldEntry{entry: entry}
-		if err == nil && use == useManyProofs {
-			entry.ComputeRoot(id)
-			held.votesOnce.Do(held.sortVotes)
-			for index, item := range entry.Records {
-				switch item := item.(type) {
-				case *record.Outcome:
-					entry.HashSubtree(id, index)
-				case *record.VoteBatch:
-					item.ComputeRoot(id)
-				}
-			}
-		}
-		return held, err
-	})
+	return entries, nil
 }
 
-// isSignedChain reports whether the last checkpoint of entries is final, and each other one is the predecessor of the next.
+// prepareProofs does the hashing and sorting that the certificates of the entry's outcomes and votes need.
+func (h *heldEntry) prepareProofs(id record.ConsortiumID) {
+	h.entry.ComputeRoot(id)
+	h.votesOnce.Do(h.sortVotes)
+	for index, item := range h.entry.Records {
+		switch item := item.(type) {
+		case *record.Outcome:
+			h.entry.HashSubtree(id, index)
+		case *record.VoteBatch:
+			item.ComputeRoot(id)
+		}
+	}
+}
+
+// isSignedChain reports whether the last checkpoint of entries is final, and each one covers its records and is the predecessor of the next.
 func (l *Ledger) isSignedChain(entries []*heldEntry) bool {
-	for index, next := range entries[1:] {
-		if !l.isPredecessor(&entries[index].entry.Checkpoint, &next.entry.Checkpoint) {
+	for index, held := range entries {
+		checkpoint := &held.entry.Checkpoint
+		if int(checkpoint.RecordCount) != len(held.entry.Records) || checkpoint.RecordsRoot != held.entry.ComputeRoot(l.directory.consortium) ||
+			index > 0 && !l.isPredecessor(&entries[index-1].entry.Checkpoint, checkpoint) {
 			return false
 		}
 	}
 	return l.verifier.VerifyCheckpoint(&entries[len(entries)-1].entry.SignedCheckpoint) == nil
-}
-
-// decodeConcurrently calls decode for heights of chunk, on the caller's slot and those that are free.
-func (r *OutcomeReader) decodeConcurrently(chunk *rawChunk, heights Range, decode func([]byte, uint64) (*heldEntry, error)) ([]*heldEntry, error) {
-	entries := make([]*heldEntry, heights.Last-heights.First+1)
-	failures := make([]error, len(entries))
-	var takenCount atomic.Uint64
-	decodeRemaining := func() {
-		for index := takenCount.Add(1) - 1; index < uint64(len(entries)); index = takenCount.Add(1) - 1 {
-			if entries[index], failures[index] = decode(chunk.getEncodedEntry(heights.First+index), heights.First+index); failures[index] != nil {
-				return
-			}
-			entries[index].bytes = estimateMemoryBytes(entries[index].entry)
-		}
-	}
-	var helpers sync.WaitGroup
-	for helperCount := 1; helperCount < len(entries) && r.slots.TryAcquire(1); helperCount++ {
-		helpers.Go(func() {
-			defer r.slots.Release(1)
-			decodeRemaining()
-		})
-	}
-	decodeRemaining()
-	helpers.Wait()
-	return entries, cmp.Or(failures...)
 }
 
 // FindResumePosition returns the first position at or after from whose outcomes of owner have their assignments too,

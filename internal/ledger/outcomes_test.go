@@ -3,11 +3,13 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/ledger/ledgertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -56,6 +58,28 @@ func TestScanFromAnyPositionFindsEachLaterOutcome(t *testing.T) {
 	}
 }
 
+// The altered copy of an entry must not be decoded with the outline that the index has of the original.
+func TestScanUsesOutlinesOnlyForTheIndexedBytes(t *testing.T) {
+	fs, random := writeTestLog(t), rand.New(rand.NewPCG(7, 8))
+	l := openLedger(t, fs)
+	index := slices.IndexFunc(getTestLog(), func(entry *record.LedgerEntry) bool { return len(entry.Records) > record.SubtreeRecords })
+	height, encoded := uint64(index+1), codec.Append(nil, getTestLog()[index])
+	value := l.index.findOutlines(Range{height, height})[0]
+	require.NotNil(t, openOutline(value, encoded))
+	for offset := range encoded {
+		altered := slices.Clone(encoded)
+		altered[offset]++
+		require.Nil(t, openOutline(value, altered))
+	}
+
+	// An earlier release has stored no outlines.
+	require.NoError(t, l.index.writeStore(func(current *store) error { return current.deleteOutlines(RangeSet{AllHeights}) }))
+	require.Nil(t, l.index.findOutlines(Range{height, height})[0])
+	positions, err := scanToEnd(t, l, 1, Position{Height: 1}, random)
+	require.NoError(t, err)
+	require.Equal(t, listOutcomePositions(1, Position{Height: 1}), positions)
+}
+
 func TestScanStopsWhereAGapHidesAnEntryOrAnAssignment(t *testing.T) {
 	const missingHeight = 50
 	l, random := openLedger(t, vfs.NewMem()), rand.New(rand.NewPCG(3, 4))
@@ -96,6 +120,7 @@ func TestResumePositionIsTheFirstFromWhichAScanSucceeds(t *testing.T) {
 	for _, throughHeight := range []uint64{40, 80} {
 		_, err = l.Prune(t.Context(), fs, archivePath, throughHeight)
 		require.NoError(t, err)
+		require.False(t, slices.ContainsFunc(l.index.findOutlines(l.ListPruned()[0]), func(value []byte) bool { return value != nil }))
 		for owner := range record.Owner(4) {
 			resume, err := reader.FindResumePosition(t.Context(), owner, Position{Height: 1})
 			require.NoError(t, err)

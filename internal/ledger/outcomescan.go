@@ -14,6 +14,8 @@ const (
 	maxVoteWindowBytes = 12 << 20
 	// readAheadBytes estimates a decoded chunk.
 	readAheadBytes = 2 << 20
+	// maxReadAheadChunks take as long to decode in parallel as one takes to send.
+	maxReadAheadChunks = 4
 	// openJobBytes estimates the heap that an element of OutcomeScan.openJobs retains.
 	openJobBytes = 512
 )
@@ -38,8 +40,10 @@ type OutcomeScan struct {
 	// next is the position of the next record, which is in unread[0] if there is one.
 	next   Position
 	unread []*heldEntry
-	// readAhead, unless nil, waits for the chunk after unread, which is decoded while the caller sends the matches.
-	readAhead func() ([]*heldEntry, error)
+	// readAhead holds the chunks after unread, which are decoded concurrently while the caller sends the matches.
+	readAhead []chunkRead
+	// nextChunks may hold the chunks after those.
+	nextChunks []chunkLocation
 	// voteWindow holds consecutive entries, which end with those of unread.
 	voteWindow      []*heldEntry
 	voteWindowBytes int
@@ -51,6 +55,12 @@ type OutcomeScan struct {
 	openJobs map[record.JobID]*record.Request
 	// endedJobs holds the jobs with an outcome before ScanOptions.From and an assignment below lowestHeight.
 	endedJobs map[record.JobID]bool
+}
+
+// chunkRead is the reading of heights.
+type chunkRead struct {
+	heights Range
+	wait    func() ([]*heldEntry, error)
 }
 
 // StartScan returns a scan, which needs no cleanup and is for one goroutine.
@@ -74,10 +84,10 @@ func (s *OutcomeScan) IsAtEnd() bool { return s.next.Height > s.reader.ledger.Ge
 
 // EstimateMemoryBytes estimates the heap that the scan retains.
 func (s *OutcomeScan) EstimateMemoryBytes() int {
-	return s.voteWindowBytes + readAheadBytes + (len(s.openJobs)+len(s.endedJobs))*openJobBytes
+	return s.voteWindowBytes + len(s.readAhead)*readAheadBytes + (len(s.openJobs)+len(s.endedJobs))*openJobBytes
 }
 
-// Advance reads at most one chunk in each direction, and passes the matches to visit until that returns false. Its
+// Advance takes at most one chunk in each direction, and passes the matches to visit until that returns false. Its
 // error is ErrPruned or ErrMissing if the ledger lacks the next entry, or a record of the next outcome's job.
 func (s *OutcomeScan) Advance(ctx context.Context, visit func(*record.Certificate) bool) error {
 	if s.IsAtEnd() {
@@ -116,20 +126,34 @@ func (s *OutcomeScan) newRead(ctx context.Context, height uint64) func() ([]*hel
 	})
 }
 
-func (s *OutcomeScan) readForward(ctx context.Context) error {
-	if s.readAhead == nil {
-		s.readAhead = s.newRead(ctx, s.next.Height)
+// startReads fills readAhead with the chunks from height on, as far as they are on disk.
+func (s *OutcomeScan) startReads(ctx context.Context, height uint64) {
+	if len(s.readAhead) > 0 {
+		height = s.readAhead[len(s.readAhead)-1].heights.Last + 1
 	}
-	entries, err := s.readAhead()
-	if s.readAhead = nil; err != nil {
+	for len(s.readAhead) < min(s.reader.slotCount, maxReadAheadChunks) {
+		if len(s.nextChunks) == 0 || s.nextChunks[0].heights.First != height {
+			s.nextChunks = s.reader.ledger.listChunksFrom(height)
+		}
+		if recent, _, _ := s.reader.ledger.locateEntry(height); len(s.nextChunks) == 0 || recent != nil {
+			return
+		}
+		read := chunkRead{Range{height, s.nextChunks[0].heights.Last}, s.newRead(ctx, height)}
+		go func() { _, _ = read.wait() }() // readForward gets the result.
+		s.readAhead, s.nextChunks, height = append(s.readAhead, read), s.nextChunks[1:], read.heights.Last+1
+	}
+}
+
+func (s *OutcomeScan) readForward(ctx context.Context) error {
+	// A repair or a prune may have replaced the chunks.
+	if len(s.readAhead) == 0 || s.readAhead[0].heights.First != s.next.Height {
+		s.readAhead = []chunkRead{{wait: s.newRead(ctx, s.next.Height)}}
+	}
+	entries, err := s.readAhead[0].wait()
+	if s.readAhead = slices.Delete(s.readAhead, 0, 1); err != nil {
 		return err
 	}
-	nextHeight := s.next.Height + uint64(len(entries))
-	if recent, _, err := s.reader.ledger.locateEntry(nextHeight); recent == nil && err == nil {
-		read := s.newRead(ctx, nextHeight)
-		s.readAhead = read
-		go func() { _, _ = read() }() // The next call gets the result.
-	}
+	s.startReads(ctx, s.next.Height+uint64(len(entries)))
 	// The ledger itself finds the votes in its recent entries.
 	previous, _, _ := s.reader.ledger.locateEntry(s.next.Height - 1)
 	for len(s.voteWindow) > 0 && (s.voteWindowBytes > maxVoteWindowBytes || !s.options.WithVotes || previous != nil) {

@@ -129,6 +129,23 @@ func (l *Ledger) loadHeight(height uint64, buffers chunkBuffers) (*heldEntry, *r
 	}
 }
 
+// listChunksFrom is that of the segment with height. It returns nil if the entry is recent, and leaves errors to the read.
+func (l *Ledger) listChunksFrom(height uint64) []chunkLocation {
+	held, holder, err := l.locateEntry(height)
+	if held != nil || err != nil {
+		return nil
+	}
+	l.chunkReadSlots <- struct{}{}
+	defer func() { <-l.chunkReadSlots }()
+	file, err := l.directory.openSegment(holder.name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	chunks, _ := file.listChunksFrom(holder, height)
+	return chunks
+}
+
 // ReadRange yields the entries at heights in ascending order, up to GetLastHeight. It ends after the
 // first error, which is that of ReadEntry. It leaves the caches unchanged.
 func (l *Ledger) ReadRange(heights Range) iter.Seq2[*record.LedgerEntry, error] {

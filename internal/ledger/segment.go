@@ -309,14 +309,23 @@ func (d directory) readChunk(s segment, height uint64, buffer []byte) (storedChu
 		return storedChunk{}, err
 	}
 	defer file.Close()
-	chunks, err := file.listChunks(s)
+	chunks, err := file.listChunksFrom(s, height)
 	if err != nil {
 		return storedChunk{}, err
 	}
+	file.buffer = buffer
+	return file.readChunk(chunks[0], s.marker)
+}
+
+// listChunksFrom returns the chunk of s that holds height, and the later ones.
+func (f *segmentFile) listChunksFrom(s segment, height uint64) ([]chunkLocation, error) {
+	chunks, err := f.listChunks(s)
+	if err != nil {
+		return nil, err
+	}
 	index := sort.Search(len(chunks), func(index int) bool { return chunks[index].heights.Last >= height })
 	if index == len(chunks) || !chunks[index].heights.Contains(height) {
-		return storedChunk{}, fmt.Errorf("%w: no chunk holds height %d", errCorrupt, height)
+		return nil, fmt.Errorf("%w: no chunk holds height %d", errCorrupt, height)
 	}
-	file.buffer = buffer
-	return file.readChunk(chunks[index], s.marker)
+	return chunks[index:], nil
 }

@@ -37,8 +37,8 @@ var (
 type tally struct {
 	mutex sync.Mutex
 	// delays are measured from the wall time of each checkpoint after startTime. It is guarded by mutex, like the rest.
-	delays              []time.Duration
-	startTime, lastTime time.Time
+	delays                         []time.Duration
+	startTime, firstTime, lastTime time.Time
 	// sequences lists the ended jobs of each device.
 	sequences map[record.DeviceID][]uint64
 }
@@ -107,7 +107,9 @@ func (t *tally) followFeed(ctx context.Context, consumer *client.Client, reader 
 func (t *tally) addResults(results []client.WatchedResult) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.lastTime = time.Now()
+	if t.lastTime = time.Now(); t.firstTime.IsZero() {
+		t.firstTime = t.lastTime
+	}
 	for _, result := range results {
 		if outcomeTime := time.UnixMilli(int64(result.Certificate.Outcome.Checkpoint.Checkpoint.WallTimeMs)); outcomeTime.After(t.startTime) {
 			t.delays = append(t.delays, t.lastTime.Sub(outcomeTime))
@@ -130,7 +132,7 @@ func (t *tally) printSummary() error {
 		}
 	}
 	elapsed := t.lastTime.Sub(t.startTime)
-	fmt.Printf("%d results in %.2f s, %.0f/s", resultCount, elapsed.Seconds(), float64(resultCount)/elapsed.Seconds())
+	fmt.Printf("%d results in %.2f s, %.0f/s; the first after %d ms", resultCount, elapsed.Seconds(), float64(resultCount)/elapsed.Seconds(), t.firstTime.Sub(t.startTime).Milliseconds())
 	if count := len(t.delays); count > 0 {
 		slices.Sort(t.delays)
 		fmt.Printf("; delay p50 %d ms, p99 %d ms, max %d ms", t.delays[count/2].Milliseconds(), t.delays[count*99/100].Milliseconds(), t.delays[count-1].Milliseconds())
