@@ -141,6 +141,9 @@ func (b *Bundle) hashFiles() (err error) {
 		}
 	}
 	b.Digest, b.comparedDigest = sha256.Sum256(listing), sha256.Sum256(comparedListing)
+	// A name that was added during the first listing may have left its directory's change time equal.
+	files, err := listFiles(b.Directory)
+	b.wasModified.Store(err != nil || !slices.Equal(files, b.files))
 	return nil
 }
 

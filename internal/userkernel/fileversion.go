@@ -33,6 +33,14 @@ type fileVersion struct {
 	sizeBytes, changedNs int64
 }
 
+func readFileVersion(directory, path string) (fileVersion, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(directory+"/"+path, &status); err != nil {
+		return fileVersion{}, fmt.Errorf("stat %s: %w", filepath.Join(directory, path), err)
+	}
+	return fileVersion{path, status.Mode&unix.S_IFMT == unix.S_IFDIR, status.Ino, status.Size, status.Ctim.Nano()}, nil
+}
+
 func listFiles(directory string) (files []fileVersion, err error) {
 	err = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -42,12 +50,9 @@ func listFiles(directory string) (files []fileVersion, err error) {
 		if !entry.IsDir() && (!entry.Type().IsRegular() && !isInternalLink(directory, path) || strings.ContainsAny(path, forbiddenPathCharacters)) {
 			return fmt.Errorf("%q must be a regular file or a relative link to one in the kernel's directory, and its name must have no line break or backslash", fullPath)
 		}
-		var status unix.Stat_t
-		if err := unix.Stat(fullPath, &status); err != nil {
-			return fmt.Errorf("stat %s: %w", fullPath, err)
-		}
-		files = append(files, fileVersion{path, entry.IsDir(), status.Ino, status.Size, status.Ctim.Nano()})
-		return nil
+		version, err := readFileVersion(directory, path)
+		files = append(files, version)
+		return err
 	})
 	slices.SortFunc(files, func(a, b fileVersion) int { return strings.Compare(a.path, b.path) })
 	return files, err
@@ -75,10 +80,13 @@ func (v fileVersion) awaitNextTimeStep() {
 	}
 }
 
-// isModified stays true once it has seen a modification, since a process may have read the other files.
+// isModified stays true once it has seen a modification, since a process may have read the other files. It lists
+// no directory, because a new or removed name changes that directory's version.
 func (b *Bundle) isModified() bool {
-	if files, err := listFiles(b.Directory); err != nil || !slices.Equal(files, b.files) {
-		b.wasModified.Store(true)
+	for _, expected := range b.files {
+		if version, err := readFileVersion(b.Directory, expected.path); err != nil || version != expected {
+			b.wasModified.Store(true)
+		}
 	}
 	return b.wasModified.Load()
 }

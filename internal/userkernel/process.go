@@ -61,11 +61,11 @@ type limits struct {
 func (p *process) superviseTransfer(ctx context.Context, allowed limits, transfer func() error) error {
 	result := make(chan error, 1)
 	p.stderr.byteCount.Store(0)
-	p.group.SendSignal(syscall.SIGCONT)
+	p.group.Continue()
 	p.transfers.Go(func() { result <- transfer() })
 	err := p.awaitResult(ctx, allowed, result)
 	if err == nil {
-		p.group.SendSignal(syscall.SIGSTOP)
+		p.group.Stop()
 		return nil
 	}
 	exitStatus := p.group.Close()
@@ -83,7 +83,11 @@ func (p *process) superviseTransfer(ctx context.Context, allowed limits, transfe
 }
 
 func (p *process) awaitResult(ctx context.Context, allowed limits, result <-chan error) error {
-	ticker := time.NewTicker(checkInterval)
+	firstInterval := checkInterval
+	if p.isReady {
+		firstInterval = max(min(computeCheckInterval(int64(allowed.memoryMiB)<<20-p.residentBytes, 0, 0), allowed.timeout), checkInterval)
+	}
+	ticker := time.NewTicker(firstInterval)
 	defer ticker.Stop()
 	remaining, chargedAt, canceled, suspended := allowed.timeout, time.Now(), ctx.Done(), work.NotifySuspension(ctx)
 	var abandoned <-chan time.Time
@@ -156,7 +160,7 @@ func (p *process) checkUsage(allowed limits) error {
 
 // awaitResumption stops the process for as long as the run of ctx is suspended.
 func (p *process) awaitResumption(ctx context.Context) error {
-	p.group.SendSignal(syscall.SIGSTOP)
-	defer p.group.SendSignal(syscall.SIGCONT)
+	p.group.Stop()
+	defer p.group.Continue()
 	return work.Yield(ctx)
 }

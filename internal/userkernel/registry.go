@@ -18,6 +18,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -153,12 +154,7 @@ func (r *Registry) listDirectories() (directories []string, failures error) {
 
 // awaitNextScan reports false if ctx ends first.
 func awaitNextScan(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(scanInterval):
-		return true
-	}
+	return precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(scanInterval))
 }
 
 // maintainKernel offers the kernel in directory whenever it is valid, until ctx ends or directory is gone. reportLoaded is nil unless

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -47,6 +48,10 @@ func init() {
 func launchProgram(spec Spec) error {
 	if spec.Emulator != nil {
 		spec.AllowedPaths = append(spec.AllowedPaths, spec.Emulator[0], ownExecutablePath)
+	}
+	// The worker may have inherited descriptors, which the confinement does not restrict.
+	if err := unix.CloseRange(inheritedKillDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return fmt.Errorf("close the inherited descriptors: %w", err)
 	}
 	if err := killGroupOnPipeClose(); err != nil {
 		return fmt.Errorf("tie the process group to the worker: %w", err)

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// A group's scans get one part in scanTimeDivisor of a core, and may use maxScanCredit of that at once.
+	// A group's scans get one part in scanTimeDivisor of the time for which it is not stopped, and may use maxScanCredit of that at once.
 	scanTimeDivisor = 250
 	maxScanCredit   = 20 * time.Millisecond
 	// followedMemberCount bounds the work of an estimate between scans.
@@ -24,6 +25,22 @@ type usageSampler struct {
 	followed []member
 	// creditEmptyAt is when the credit for scans was, or will be, 0.
 	creditEmptyAt time.Time
+	// stoppedAt is zero unless the group is stopped.
+	stoppedAt time.Time
+}
+
+// Stop suspends every process of the group until Continue.
+func (g *Group) Stop() {
+	g.SendSignal(syscall.SIGSTOP)
+	g.sampler.stoppedAt = time.Now()
+}
+
+// Continue does nothing to a group that is not stopped. A stopped group cannot grow, so it has earned no scan.
+func (g *Group) Continue() {
+	if s := &g.sampler; !s.stoppedAt.IsZero() {
+		g.SendSignal(syscall.SIGCONT)
+		s.creditEmptyAt, s.stoppedAt = s.creditEmptyAt.Add(time.Since(s.stoppedAt)), time.Time{}
+	}
 }
 
 // EstimateUsage is MeasureUsage at a bounded cost. Without credit for a scan, it adds the growth of the largest processes

@@ -27,7 +27,10 @@ while print(flush=True) or sys.stdin.readline():
 		g.EstimateUsage(1 << 30)
 	}
 
-	g.sampler.creditEmptyAt = time.Now().Add(time.Hour)
+	// An hour without execution earns no credit.
+	g.Stop()
+	g.sampler.stoppedAt = g.sampler.stoppedAt.Add(-time.Hour)
+	g.Continue()
 	fmt.Fprintln(g.Stdin)
 	require.True(t, stdout.Scan())
 	estimate := g.EstimateUsage(1 << 30)
