@@ -295,7 +295,7 @@ func (s *Sender) HandleRefusal(now time.Duration, j *Job, retryAfter time.Durati
 		return
 	}
 	s.recallJobs(d, slices.Index(d.unacked, j))
-	if d.link != l { // That relay refuses the later requests until it gets this one again.
+	if slices.Contains(d.spareLinks, l) { // That relay refuses the later requests until it gets this one again.
 		d.spareLinks = nil
 		s.setLink(d, l)
 	}

@@ -26,3 +26,16 @@ func TestDeviceFollowsOneMoveInEachInterval(t *testing.T) {
 	}
 	require.Equal(t, 2, moveCount)
 }
+
+func TestLateRefusalDoesNotUndoAMove(t *testing.T) {
+	s, d, j, relays := New(1), new(Device), new(Job), []record.Endpoint{{Address: "a"}, {Address: "b"}}
+	s.RestoreRelays(relays)
+	s.Submit(1, d, j)
+	s.HandlePong(2, j.link)
+	s.HandleMove(3, j, relays[1])
+	s.HandlePong(4, d.nextLink)
+	require.Equal(t, relays[0], j.link.Relay)
+	s.HandleRefusal(5, j, 0)
+	s.HandleDeadlines(2 * minRetryDelay)
+	require.Equal(t, relays[1], j.link.Relay)
+}

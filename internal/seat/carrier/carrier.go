@@ -5,7 +5,7 @@
 //   - Nothing reaches the mempool that the log could call junk.
 //   - What a rival's relays propose in vain is bounded, since this seat's budget pays for it.
 //   - A relay learns only about the jobs of its own owner, and only while it is enrolled.
-//   - A delivery that this seat cannot take is dropped without an answer. The relay's timeout covers that too.
+//   - While this seat is not ready, it drops deliveries without an answer. The relay's timeout covers that too.
 package carrier
 
 import (
@@ -226,7 +226,10 @@ func (c *Carrier) RemoveLink(l *Link) {
 	}
 }
 
-// TakeDelivery returns an error only for a delivery that no honest relay sends.
+// ErrNoTokens ends the link of a relay whose owner has too many entries in flight or lost. The relay then takes another seat at once.
+var ErrNoTokens = errors.New("the relay's owner has no tokens")
+
+// TakeDelivery returns ErrNoTokens, or an error for a delivery that no honest relay sends. The caller then closes the link.
 func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
 	l.answerProbe(delivery)
 	queries, err := listQueries(l, delivery)
@@ -244,8 +247,12 @@ func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotoc
 	if !isRival && len(delivery.Observations) > 0 {
 		c.addObservations(delivery.Observations)
 	}
-	if entries.IsEmpty() || !c.config.IsReady() || isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), c.config.Clock.Now()) {
+	if entries.IsEmpty() || !c.config.IsReady() {
 		return nil
+	}
+	// After a dropped delivery, the later ones would be gaps and uncounted votes, which spend tokens and return none.
+	if isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), c.config.Clock.Now()) {
+		return ErrNoTokens
 	}
 	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
 		return errors.New("the delivery has an invalid signature")

@@ -49,7 +49,7 @@ func TestRivalsCannotDelayOwnVotesWithTheTokensOfOtherJobs(t *testing.T) {
 			Key: key, Delegation: id.Sign(consortium.SigningKeys[owner], &record.Delegation{Worker: worker, Key: key}),
 		}}
 	}
-	for clockMs := uint64(stepMs); clockMs <= 3000; clockMs += stepMs {
+	for clockMs := uint64(stepMs); clockMs <= 5000; clockMs += stepMs {
 		encoded, commit := pool.TakePayload(consensus.MaxPayloadBytes, false), scheduler.Commit{Height: clockMs, ClockMs: clockMs}
 		commit.Blocks = []scheduler.Block{{Payload: payload.Parse(m, 0, encoded)}}
 		commit.Blocks[0].Payload.MarkVerified()

@@ -7,12 +7,13 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// An entry of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has in flight.
+// An entry of a rival's relay holds a token until the log takes it. maxTokens covers what the busiest owner has in flight
+// while a pass takes 500 ms: 4,800 jobs a second, each a request and three votes.
 // The duplicates of honest failovers are lost, so an entry that the log takes returns tokensPerEntry, and time returns tokensPerSecond.
 const (
-	maxTokens       = 2048
+	maxTokens       = 16384
 	tokensPerEntry  = 1.125
-	tokensPerSecond = 200
+	tokensPerSecond = 1000
 )
 
 // meter bounds what each owner's relays make a seat check and propose in vain. Its zero value is ready, and it is safe

@@ -119,15 +119,14 @@ func (p *Mempool) QueueSubmissions(submissions []Submission) {
 }
 
 // QueueRelayed copies what a relay has sent, whose signatures must be valid. The votes enter no earlier block than the batches,
-// unless the log takes no requests. It drops what exceeds the queues' limits, or would spend ownVoteReserveUnits for a
-// rival relayOwner. The relay then turns to other seats.
+// unless the log takes no requests. It drops what exceeds the queues' limits, and the votes of a rival relayOwner that would spend
+// ownVoteReserveUnits. The relay then turns to other seats.
 func (p *Mempool) QueueRelayed(relayOwner record.Owner, batches []payload.RelayBatch, votes []payload.Vote) {
 	p.applyChange(func(q *queues) {
-		if relayOwner != p.owner && p.computeAllowance().voteUnits-int64(len(q.votes)+len(votes))*maxVoteUnits < ownVoteReserveUnits {
-			return
-		}
 		q.relayBatches = appendBounded(q.relayBatches, batches, maxQueuedRelayBatches)
-		p.queueVotes(relayOwner, votes)
+		if relayOwner == p.owner || p.computeAllowance().voteUnits-int64(len(q.votes)+len(votes))*maxVoteUnits >= ownVoteReserveUnits {
+			p.queueVotes(relayOwner, votes)
+		}
 	})
 }
 
