@@ -19,8 +19,8 @@ const MaxExtraReplicas = record.MaxFaultyOwners
 
 // Policy proposes workers for batches of jobs. A seat calls it from one goroutine at a time.
 type Policy interface {
-	// Propose returns one proposal for each job, in order. It may modify view, and must not retain
-	// view or jobs. The built-in policies never return an error.
+	// Propose returns one proposal for each job, in order. It may add its proposals to view, which later calls may then see, and must
+	// not retain view or jobs. The built-in policies never return an error.
 	Propose(ctx context.Context, view *View, jobs []Job) ([]Proposal, error)
 }
 

@@ -29,8 +29,8 @@ const legacyReference = "legacy"
 var nextRulesEdits = map[string][2]string{
 	"manifest/definition.go":              {"const RulesVersion = ", "const RulesVersion = 1 + "},
 	"manifest/rules.go":                   {"case kernel == nil:", fmt.Sprintf("case kernel == nil || request.Reference == %q:", legacyReference)},
-	"internal/scheduler/snapshotparts.go": {"(*job).encode)", "func(j *job, c *codec.Codec) { c.Uint64(&j.serial); j.encode(c) })"},
-	"internal/scheduler/snapshot.go":      {"if j.code(c, version); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif j.code(c, version); "},
+	"internal/scheduler/snapshotparts.go": {"(*job).code)", "func(j *job, c *codec.Codec) { c.Uint64(&j.serial); j.code(c) })"},
+	"internal/scheduler/snapshot.go":      {"if decodeJob(j, c); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif decodeJob(j, c); "},
 }
 
 // buildNextRules builds the binary with edits.

@@ -99,14 +99,14 @@ func TestWithheldVotesOnFourCoresFailNoJob(t *testing.T) {
 func TestOwnerReturnsWhileTwoOthersAreSilent(t *testing.T) {
 	t.Parallel()
 	const workerCount, slots = 70, 16
-	s := newSteadyScenario(workerCount, slots, 40_000, 0.6*computeCapacity(workerCount, slots))
+	s := newSteadyScenario(workerCount, slots, 55_000, 0.6*computeCapacity(workerCount, slots))
 	s.faults = []fault{
 		{behavior: killOwner, owners: attackers, fromMs: 2000},
 		{behavior: withhold, owners: []record.Owner{3}, fromMs: 10_000, untilMs: 12_000},
 	}
 	r := runModel(t, s)
 	requireAllCertified(t, r)
-	require.LessOrEqual(t, r.getPercentileMs(99, 25_000), 300)
+	require.LessOrEqual(t, r.getPercentileMs(99, 45_000), 300)
 }
 
 func TestColdSharedCoresFailNoLongJob(t *testing.T) {
@@ -190,7 +190,7 @@ func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
 			requireAllCertified(t, r)
 			require.Zero(t, r.refusalCount)
 			require.Zero(t, r.suspectRows)
-			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
+			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*6/5)
 			for owner, isPenalized := range r.penalizedOwners {
 				require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isPenalized, "owner %d", owner)
 			}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -75,14 +76,11 @@ func (s *Scheduler) adoptAssignment(assignment *record.Assignment) error {
 	if len(assignment.Replicas) == 0 {
 		return nil // Its outcome is in the same entry.
 	}
-	kernelDigest := s.findKernelDigest(request)
 	t.lastSerial++
-	t.retainUserKernel(kernelDigest)
 	j := &job{
-		Demand: t.newDemand(request, kernelDigest, MeasureWork(s.manifest, request).CostMs),
+		Demand: t.newDemand(request, s.findKernelDigest(request), MeasureWork(s.manifest, request).CostMs, new(placement.Proposal)),
 		view:   &Job{Request: request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas},
-		device: device, serial: t.lastSerial, assignedMs: s.clock.nowMs, predictedEndMs: s.clock.nowMs, retryMs: neverMs,
-		shortage: record.ReasonWorkerDown, standing: t.findStanding(id.Device.Owner, kernelDigest),
+		device: device, serial: t.lastSerial, assignedMs: s.clock.nowMs, retryMs: neverMs, shortage: record.ReasonWorkerDown,
 	}
 	t.countWork(j, 1)
 	t.table.add(j)

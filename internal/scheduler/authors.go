@@ -51,13 +51,11 @@ func (s *Scheduler) getLastBlockMs(author record.Owner) int64 { return s.authors
 
 func (s *Scheduler) updateSilence() {
 	for index := range s.authors {
-		author, group := &s.authors[index], &s.fleet[index]
+		author, group := &s.authors[index], &s.fleet.Groups[index]
 		isSilent := s.clock.nowMs-author.lastBlockMs >= silenceMs &&
 			(group.IsSilent || s.clock.getTimerMs()-author.lastBlockMs >= silenceMs && s.highestRound-author.lastRound >= silenceRounds)
 		s.jobs.needsSweep = s.jobs.needsSweep || isSilent && !group.IsSilent
-		if group.IsSilent = isSilent; isSilent {
-			s.jobs.absences[index].Extend(s.clock.nowMs)
-		}
+		group.IsSilent = isSilent
 	}
 }
 

@@ -51,7 +51,7 @@ func (v versionSupport) precedes(other versionSupport) bool {
 // countSupporters counts the owners that offer kernel, and have not limited it to the devices that pin it.
 func (s *Scheduler) countSupporters(kernel *manifest.Kernel) (ownerCount int) {
 	for owner := range record.Owner(record.OwnerCount) {
-		ownerCount += countTrue(s.fleet[owner].Offers(&kernel.Digest) && s.getApprovalState(owner, kernel) != payload.ApprovedOnRequest)
+		ownerCount += countTrue(s.fleet.Groups[owner].Offers(&kernel.Digest) && s.getApprovalState(owner, kernel) != payload.ApprovedOnRequest)
 	}
 	return ownerCount
 }
@@ -97,7 +97,7 @@ func (s *Scheduler) describeOffer(entry manifest.CatalogEntry, canRun bool) Kern
 		if offer.States[owner] = s.releases.getState(owner, &entry.Kernel); entry.IsPinned {
 			offer.States[owner] = s.getApprovalState(owner, &entry.Kernel)
 		}
-		for _, w := range s.fleet[owner].Workers {
+		for _, w := range s.fleet.Groups[owner].Workers {
 			offer.WorkerCounts[owner] += countTrue(w.Slots > 0 && w.Kernels.Contains(&entry.Digest))
 		}
 	}
@@ -106,7 +106,7 @@ func (s *Scheduler) describeOffer(entry manifest.CatalogEntry, canRun bool) Kern
 
 // ListWorkerOffers returns the kernels that each worker of owner offers, by index.
 func (s *Scheduler) ListWorkerOffers(owner record.Owner) (offers []payload.KernelOffers) {
-	for _, w := range s.fleet[owner].Workers {
+	for _, w := range s.fleet.Groups[owner].Workers {
 		offers = append(offers, w.Kernels)
 	}
 	return offers

@@ -30,5 +30,5 @@ func (c *logClock) advanceTo(nowMs int64) (stepMs, secondCount int64) {
 	return stepMs, secondCount
 }
 
-// getTimerMs returns the time against which runs are scored.
+// getTimerMs returns the time against which runs are timed.
 func (c *logClock) getTimerMs() int64 { return c.nowMs - c.gapMs }

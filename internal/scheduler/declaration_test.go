@@ -93,7 +93,7 @@ func TestDeclaredQueueDoesNotPostponeTheHedge(t *testing.T) {
 func TestDeclaredQueueDoesNotPostponeTheExtensionToAllOwners(t *testing.T) {
 	t.Parallel()
 	// On cores that may be shared, the job waits longer for its honest replica.
-	for slowdownPercent, limitMs := range map[uint16]uint64{100: 11_000, 180: 11_000, 300: 23_000} {
+	for slowdownPercent, limitMs := range map[uint16]uint64{100: 16_000, 180: 23_000, 300: 23_000} {
 		for _, isInputLate := range []bool{false, true} {
 			attack := declarationAttack{
 				costMs: 500, honestSlowdownPercent: slowdownPercent, isInputLate: isInputLate, isFirstRunLost: true, getStatus: declareQueueThenSlots,
@@ -128,17 +128,4 @@ func TestWorkersOfASilentSeatAreNotUp(t *testing.T) {
 
 func runDeclarations(t *testing.T, observe observer) {
 	declarationAttack{costMs: 500, honestSlowdownPercent: 100, isInputLate: true, getStatus: declareQueueThenSlots}.measureDurationMs(t, observe)
-}
-
-// runUrgentHedge has a job that lacks one vote when only one further run of 8 s fits before its deadline.
-func runUrgentHedge(t *testing.T, observe observer) {
-	c := newCluster(t, 7, 16, observe)
-	c.declareStatus(16, 400, 0, 1, 2, 3, 4, 5, 6)
-	request := c.newRequest(0)
-	request.CostMs = 2000
-	digest := c.submit(c.signRequest(0, request, listFirstWorkers(0, 1, 2)...)).NewTasks[0].RequestDigest
-	c.advanceClock(8000)
-	c.vote(0, digest, correctOutput)
-	c.vote(1, digest, correctOutput)
-	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(4000)).Replicas, record.MaxFaultyOwners)
 }

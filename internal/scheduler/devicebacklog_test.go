@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -30,5 +29,5 @@ func checkSecondDeviceAfterBacklog(t *testing.T, costMs uint32) error {
 func TestBacklogOfOneDeviceLeavesRoomForAnother(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkSecondDeviceAfterBacklog(t, 500))
-	knownbug.ExpectFailure(t, "Z1", checkSecondDeviceAfterBacklog(t, 2000))
+	require.NoError(t, checkSecondDeviceAfterBacklog(t, 2000))
 }

@@ -58,7 +58,7 @@ func (d *directory) add(added *principal) {
 // findKey returns the key of a principal that was ever enrolled. It is zero after a revocation.
 func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
 	if target.Role == record.RoleWorker {
-		if found := s.fleet[target.Owner].ByName[target.Name]; found != nil {
+		if found := s.fleet.Groups[target.Owner].ByName[target.Name]; found != nil {
 			return found.Endpoint.TLSKey, true
 		}
 	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
@@ -70,7 +70,7 @@ func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
 // findRevision returns the revision counter of target, or nil if target was never enrolled.
 func (s *Scheduler) findRevision(target record.Principal) *uint32 {
 	if target.Role == record.RoleWorker {
-		if found := s.fleet[target.Owner].ByName[target.Name]; found != nil {
+		if found := s.fleet.Groups[target.Owner].ByName[target.Name]; found != nil {
 			return &found.Revision
 		}
 	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
@@ -93,7 +93,7 @@ func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 	target := enrollment.Principal
 	_, known := s.findKey(target)
 	isWorker := target.Role == record.RoleWorker
-	switch holder := s.fleet[target.Owner].ByKey[enrollment.Key]; {
+	switch holder := s.fleet.Groups[target.Owner].ByKey[enrollment.Key]; {
 	case isWorker && holder != nil && holder.Name != target.Name:
 		return fmt.Errorf("key %s is already enrolled for worker %s", enrollment.Key, holder.Name)
 	case s.isReserved(target):
@@ -110,7 +110,7 @@ func (s *Scheduler) CheckEnrollment(enrollment *record.Enrollment) error {
 func (s *Scheduler) CheckNewNames(owner record.Owner, role record.Role, nameCount int) error {
 	contract, directory := &s.manifest.Owners[owner], &s.directories[owner]
 	switch isWorker := role == record.RoleWorker; {
-	case isWorker && len(s.fleet[owner].Workers)+nameCount > int(contract.MaxWorkers):
+	case isWorker && len(s.fleet.Groups[owner].Workers)+nameCount > int(contract.MaxWorkers):
 		return fmt.Errorf("owner %s would exceed the manifest's limit of %d workers", contract.Name, contract.MaxWorkers)
 	case !isWorker && len(directory.principals)+nameCount > int(contract.MaxDevices)+int(directory.reservedCount):
 		return fmt.Errorf("owner %s would exceed the manifest's limit of %d devices and readers", contract.Name, contract.MaxDevices)
@@ -155,7 +155,7 @@ func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {
 	target := enrollment.Principal
 	if target.Role == record.RoleWorker {
 		// The holder of the previous key must not keep its runs.
-		s.stopWorker(s.fleet[target.Owner].SetKey(target, enrollment.Key))
+		s.stopWorker(s.fleet.Groups[target.Owner].SetKey(target, enrollment.Key))
 	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
 		found.Key = enrollment.Key
 	} else {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -34,7 +33,7 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 		if hasNewKey || next.RulesVersion != manifest.RulesVersion {
 			s.jobs.dropVotes(owner, slices.Contains(s.departingOwners, owner))
 		}
-		for _, w := range s.fleet[owner].Workers {
+		for _, w := range s.fleet.Groups[owner].Workers {
 			if hasNewKey {
 				w.Delegations = fleet.Delegations{}
 			}
@@ -66,19 +65,8 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 		s.directories[owner].add(device)
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
-	s.fleet[owner], s.jobs.hedgeDebtsMicros[owner], s.jobs.absences[owner] = fleet.Group{}, 0, standing.Absence{}
-	s.releases.approvals[owner], s.jobs.outputAccounts[owner] = nil, outputAccount{}
-	resetStanding(&s.standings, owner)
-	for _, kernel := range s.jobs.userKernels {
-		resetStanding(&kernel.standings, owner)
-	}
-}
-
-func resetStanding(rows *[record.OwnerCount]standing.Row, owner record.Owner) {
-	rows[owner] = standing.Row{}
-	for index := range rows {
-		rows[index].ResetOwner(owner)
-	}
+	s.fleet.Groups[owner], s.releases.approvals[owner], s.jobs.outputAccounts[owner] = fleet.Group{}, nil, outputAccount{}
+	s.standing.ResetOwner(owner)
 }
 
 // IsDeviceReserved reports whether id names a device of a former owner.
@@ -101,11 +89,9 @@ func (t *tracker) dropVotes(owner record.Owner, isDeparting bool) {
 		}
 		t.markChanged(j)
 		id, attemptCount := record.WorkerID{Owner: owner, Index: r.workerIndex}, r.attemptCount
-		t.disputes.countJob(j, -1)
 		t.removeRun(j, r)
-		t.disputes.countJob(j, 1)
 		if w := t.fleet.FindWorker(id); !isDeparting && !j.hasEnded && containsWorker(j.view.Replicas, id) && w.Accepts(&j.Demand) {
-			t.startRun(j, w, 0).attemptCount = attemptCount
+			t.startRun(j, w).attemptCount = attemptCount
 			t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id))
 		} else if !j.hasEnded {
 			t.removeReplicas(j, owner)

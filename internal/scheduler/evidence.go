@@ -39,19 +39,15 @@ func (s *Scheduler) NeedsEvidence(accused record.Owner, kind record.EvidenceKind
 func (s *Scheduler) reportContradiction(j *job, accused record.Owner) {
 	s.output.stats.Contradictions++
 	if j.KernelDigest != nil {
-		j.standing.ObserveForgery(accused) // The kernel may not be deterministic on this device's inputs.
-		return
+		return // The kernel may not be deterministic on this device's inputs.
 	}
-	s.accounts.Owners[accused].PenalizeForgery()
-	for index := range s.standings {
-		s.standings[index].ObserveForgery(accused)
-	}
+	s.standing.MarkForger(accused)
 	owner := &s.accusations[accused]
 	if s.clock.nowMs >= owner.nextContradictionMs && s.NeedsEvidence(accused, record.EvidenceForgedVote) {
 		owner.nextContradictionMs = s.clock.nowMs + contradictionIntervalMs
 		owner.offenses.addForgery(j.view.RequestDigest)
 		s.output.Contradictions = append(s.output.Contradictions, Contradiction{
-			Accused: accused, JobID: j.Request.JobID, RequestDigest: j.view.RequestDigest, VoteHeight: j.runs[accused].voteHeight,
+			Accused: accused, JobID: j.view.Request.JobID, RequestDigest: j.view.RequestDigest, VoteHeight: j.runs[accused].voteHeight,
 		})
 	}
 }

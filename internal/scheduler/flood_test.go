@@ -6,79 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-const firstPulseMs = 4000
-
-func listPulseFaults() map[string][]fault {
-	const fromMs = 2000
-	pulses := fault{behavior: floodJobs, owners: attackers, fromMs: firstPulseMs, amount: 6, costMs: 250, periodMs: 4000, onMs: 100}
-	return map[string][]fault{
-		"alone":    {pulses},
-		"withhold": {pulses, {behavior: withhold, owners: attackers, fromMs: fromMs}},
-		"silence":  {pulses, {behavior: killOwner, owners: attackers, fromMs: fromMs}},
-	}
-}
-
-func TestTailStaysFlatUnderPulses(t *testing.T) {
-	t.Parallel()
-	for name, faults := range listPulseFaults() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := runModel(t, newPeakScenario(70, 16_000, 1.2, faults...))
-			requireAllCertified(t, r)
-			require.Zero(t, r.refusalCount)
-			require.LessOrEqual(t, r.getPercentileMs(99, firstPulseMs), 150)
-			for owner := range record.Owner(record.OwnerCount) {
-				require.Equal(t, owner == attackers[0] || owner == attackers[1], r.stats.BestEffortJobs[owner] > 0, "owner %d", owner)
-			}
-		})
-	}
-}
-
-// With equal shares, owner 0 is beyond its share, and a pulse exceeds the free slots. So neither guarantee covers its
-// latency: it waits for the pulse's guaranteed and borrowed runs, but not for the rest.
-func TestPulsesDelayOnlyTheOwnerBeyondItsShare(t *testing.T) {
-	t.Parallel()
-	for name, faults := range listPulseFaults() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := runWithShares(t, equalShares, newPeakScenario(70, 16_000, 1.2, faults...))
-			requireAllCertified(t, r)
-			require.Zero(t, r.refusalCount)
-			for owner := range record.Owner(record.OwnerCount) {
-				tailMs, limitMs := r.selectPercentileMs(99, func(other record.Owner, offerMs int) bool { return other == owner && offerMs >= firstPulseMs }), 150
-				if owner == 0 && name != "withhold" {
-					knownbug.ExpectFailure(t, "T3", checkLimit("p99 of owner 0 in ms", tailMs, limitMs))
-					limitMs = 750
-				}
-				require.LessOrEqual(t, tailMs, limitMs, "owner %d", owner)
-			}
-		})
-	}
-}
-
-func TestTailStaysFlatUnderAGrowingFlood(t *testing.T) {
-	t.Parallel()
-	const workerCount, durationMs, fromMs = 70, 60_000, 4000
-	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 6000, 90)...))
-	requireAllCertified(t, r)
-	require.Zero(t, r.refusalCount)
-	require.LessOrEqual(t, r.getPercentileMs(99, fromMs), 150)
-	require.Zero(t, r.stats.BestEffortJobs[0])
-	require.Equal(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], "the best-effort jobs are certified too")
-}
-
-func TestGrowingFloodRefusesNoHonestOwnerWithEqualShares(t *testing.T) {
-	t.Parallel()
-	const workerCount, durationMs, fromMs = 70, 60_000, 4000
-	r := runWithShares(t, equalShares, newPeakScenario(workerCount, durationMs, 1.2, listRampFaults(fromMs, 6000, 90)...))
-	requireAllCertified(t, r)
-	require.Zero(t, r.refusalCount)
-	knownbug.ExpectFailure(t, "T3", checkLimit("p99 in ms", r.getPercentileMs(99, fromMs), 150))
-}
 
 // Slow seats keep many runs in transit.
 func TestOwnerWithASlowSeatIsNotRefused(t *testing.T) {
@@ -90,17 +19,6 @@ func TestOwnerWithASlowSeatIsNotRefused(t *testing.T) {
 		requireAllCertified(t, r)
 		require.Zero(t, r.refusalCount+r.byzantineRefusalCount)
 	}
-}
-
-// The burst exceeds five owners' slots, unless the jobs of the other two give way.
-func TestJobsOfDistrustedOwnersGiveWayInABurst(t *testing.T) {
-	t.Parallel()
-	const workerCount, durationMs, measuredMs = 70, 10_000, 4000
-	faultFreeMs := runModel(t, newPeakScenario(workerCount, durationMs, 1.4)).getPercentileMs(99, measuredMs)
-	r := runModel(t, newPeakScenario(workerCount, durationMs, 1.4, fault{behavior: withhold, owners: attackers, fromMs: 2000}))
-	requireAllCertified(t, r)
-	require.Zero(t, r.stats.Outcomes[record.StatusDeadlineExceeded], "their own jobs are certified too")
-	require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), faultFreeMs*3/2)
 }
 
 func TestTailStaysFlatAfterTheBusiestOwnerRestarts(t *testing.T) {

@@ -208,7 +208,7 @@ func FuzzApplyPayload(f *testing.F) {
 		Votes:          c.signVote(record.WorkerID{}, digest, correctOutput),
 		Declines:       []payload.Decline{{RequestDigest: digest}},
 		InputReports:   []payload.InputReport{{RequestDigest: digest, DurationMs: 100}},
-		Submissions:    []payload.Submission{c.newEarlySubmission(0, 1, 2)},
+		Submissions:    []payload.Submission{c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...)},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks, Blocks: make([]record.SignedBlockHeader, 2)}},
 	}).Append(nil))
 	snapshot := c.scheduler.AppendSnapshot(nil)

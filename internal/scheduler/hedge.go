@@ -19,7 +19,7 @@ func (t *tracker) addHedge(relayOwner record.Owner, hedge payload.Hedge) bool {
 	if runCount >= record.VoteQuorum+payload.MaxHedgesPerJob {
 		return false
 	}
-	t.startRun(j, w, 0).isAccepted = true
+	t.startRun(j, w).isBound = true
 	t.accounts.Owners[j.DeviceOwner].ChargeJob(j.CostMs / record.VoteQuorum)
 	t.extendJob(j, record.ReasonOverdue, []record.Endpoint{*w.Endpoint})
 	t.markChanged(j)

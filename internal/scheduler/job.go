@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -20,72 +20,55 @@ const (
 	runEnded
 )
 
-// scoreState is what a pending run has contributed to its owner's standing. A run is scored once.
-type scoreState uint8
+// verdict is what a pending run has added to its owner's standing.
+type verdict uint8
 
 const (
-	scoreOpen scoreState = iota
-	scoreOverdue
-	scoreSettled
+	verdictNone verdict = iota
+	verdictLate
+	verdictMissed
+	// verdictExempt is that of a run that counts as neither: one that was added late, or whose seat fell silent.
+	verdictExempt
 )
 
 // run is one owner's current attempt at a job.
 type run struct {
 	state runState
-	score scoreState
 	// workerIndex is the assigned worker, and after the vote the one that the vote names.
 	workerIndex uint16
 	// attemptCount is the number of times that the owner was asked.
 	attemptCount uint8
-	// isAwaited is false once the job no longer counts on this run: it is a shadow, is overdue, or its seat is silent.
-	isAwaited bool
-	isShadow  bool
-	// isAccepted marks a run whose worker has its task from the relay, and can vote without its own seat.
-	isAccepted bool
-	// outlivesJob keeps the run after the outcome until it is scored, so that a faster replacement does not hide a miss.
-	outlivesJob bool
-	// isLoad is true while the run is expected to hold or to await a slot.
-	isLoad bool
-	// isExcused is set by the report that the input came late through no fault of the worker, which counts once.
-	isExcused bool
+	// isBound marks a run whose worker has its task from the relay, and can vote without its own seat.
+	isBound  bool
+	isShadow bool
+	verdict  verdict
 	// kernelFault is set by the decline of a run that a user's kernel failed. That owner is not asked again.
 	kernelFault record.Status
 	// outputIndex and voteHeight are set by the vote.
 	outputIndex uint8
 	voteHeight  uint64
-	// As predicted at its assignment, the run has its input at readyMs, queues for waitMs and computes for runMs.
-	readyMs, waitMs, runMs int64
-	// weightedWaitMs is the wait if the worker's other device owners keep it busy, or 0 in a short queue.
-	weightedWaitMs int64
+	startMs     int64
 	// worker is the assigned worker until the vote.
 	worker *fleet.Worker
 }
 
-// job is an assigned request that has no outcome, or has runs left to score.
+// job is an assigned request that has no outcome, or has runs that await their verdict.
 type job struct {
 	fleet.Demand
-	view       *Job
-	device     *principal
-	serial     uint64
-	assignedMs int64
-	// orderingMs is how long the log took to order an entry at the assignment, as the device's own seat measured it, or 0.
-	orderingMs int64
-	// standing is the row that scores the runs.
-	standing *standing.Row
-
-	// isStalled is true while the job has no vote and a run that has ceased to be load.
-	isStalled bool
-	// hasArrived is set by the report that the input is at the relay, which counts once.
-	hasArrived bool
-	// predictedEndMs is when the last of the first runs should end, or the time of the first vote if that is later.
-	predictedEndMs int64
-	firstVoteMs    int64
-	// sharedDelayMs is how much later than predicted the first vote came. It covers what delays all replicas alike,
-	// such as the upload and the log.
-	sharedDelayMs int64
-	// shortage is why the job may lack replicas, or 0, and retryMs is when to look for them again.
-	shortage record.ExtensionReason
-	retryMs  int64
+	view   *Job
+	device *principal
+	serial uint64
+	class  priority.Class
+	// firstVoteMs applies once the job has a vote.
+	assignedMs, firstVoteMs int64
+	// shortage is why the job last lost a run, or 0, and retryMs is when to look again for the runs that it lacks.
+	shortage  record.ExtensionReason
+	retryMs   int64
+	isRelayed bool
+	// isHedged is whether the log itself has added a run for an overdue one.
+	isHedged bool
+	// isLate is whether the time for its first vote has passed without one.
+	isLate bool
 
 	// inputStates and runs are indexed by worker owner.
 	inputStates [record.OwnerCount]payload.InputState
@@ -106,7 +89,7 @@ type job struct {
 }
 
 func (j *job) getWork() admission.Work {
-	return admission.Work{JobCount: 1, CostMs: j.CostMs, InputBytes: int64(j.Request.InputBytes)}
+	return admission.NewWork(j.CostMs, int64(j.view.Request.InputBytes))
 }
 
 func (j *job) hasVote() bool { return len(j.outputs) > 0 }
@@ -128,13 +111,6 @@ func (j *job) iteratePendingRuns(yield func(*run) bool) {
 			break
 		}
 	}
-}
-
-func (j *job) hasPendingRun() bool {
-	for range j.iteratePendingRuns {
-		return true
-	}
-	return false
 }
 
 func (j *job) countPendingRuns() (runCount int) {

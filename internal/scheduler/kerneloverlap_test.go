@@ -169,9 +169,3 @@ func TestKernelsWithOverlappingWorkersFailNoAcceptedJob(t *testing.T) {
 		})
 	}
 }
-
-// runKernelOverlap is a rule workload.
-func runKernelOverlap(t *testing.T, observe observer) {
-	scenario := overlapScenario{slotCount: 1, costMs: 1000, workersByKernel: newStarLayout(1), hasBuiltInLoad: true}
-	scenario.countOutcomes(t, 5000, observe)
-}

@@ -28,7 +28,7 @@ func (t *tracker) countOwners(j *job) (counts ownerCounts) {
 	for owner := range record.Owner(record.OwnerCount) {
 		r := &j.runs[owner]
 		counts.withInput += countTrue(j.hasInputAt(owner))
-		if !j.hasInputAt(owner) && r.state == runPending && !t.fleet[owner].IsSilent {
+		if !j.hasInputAt(owner) && r.state == runPending && !t.fleet.Groups[owner].IsSilent {
 			counts.withoutInput++
 			counts.isMissingAtDeviceOwner = counts.isMissingAtDeviceOwner || owner == j.DeviceOwner
 		}
@@ -61,12 +61,11 @@ func (j *job) getFailureStatus(counts ownerCounts) record.Status {
 	return record.StatusInputUnavailable
 }
 
-// failJob ends a job at its deadline. An owner with many jobs that never get an input loses its guarantee, so that its
-// further jobs do not even look like load to the others.
+// failJob ends a job at its deadline.
 func (t *tracker) failJob(j *job) {
 	status := j.getFailureStatus(t.countOwners(j))
-	if account := &t.accounts.Owners[j.DeviceOwner]; status == record.StatusInputUnavailable && account.LacksInputs() {
-		account.Penalize()
+	if status == record.StatusInputUnavailable {
+		t.accounts.Owners[j.DeviceOwner].CountLostInput(j.CostMs)
 	}
 	t.endJob(j, &record.Outcome{Status: status})
 }

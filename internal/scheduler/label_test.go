@@ -30,7 +30,7 @@ var ownerActions = map[string]ownerAction{
 // computeFailureLabel has owners 0 to 4 take the action named honest on a job of owner 0, and owners 5 and 6 those named faulty.
 func (c *cluster) computeFailureLabel(honest string, faulty [record.MaxFaultyOwners]string) record.Status {
 	digest := c.startJobOn(0, 1, 2)
-	for range 80 {
+	for range 160 {
 		c.applyBlocks(100)
 	}
 	for owner, name := range []string{honest, honest, honest, honest, honest, faulty[0], faulty[1]} {
@@ -73,7 +73,7 @@ func TestTwoVotesShowTheInputIfNoHonestWorkerLacksIt(t *testing.T) {
 func computeSmallFleetLabel(t *testing.T, actions ...string) record.Status {
 	c := newCluster(t, len(actions), 4)
 	digest := c.startJob()
-	for range 80 {
+	for range 160 {
 		c.applyBlocks(100)
 	}
 	for owner, action := range actions {

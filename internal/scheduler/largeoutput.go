@@ -37,13 +37,10 @@ func (s *Scheduler) getExtraOutputBytes(request *record.Request) int64 {
 	return int64(s.manifest.FindKernel(request.Kernel, request.KernelVersion).GetMaxOutputBytes() - record.MaxOutputBytes)
 }
 
-// checkOutputQuota admits request if its owner's account can reserve its output.
-func (s *Scheduler) checkOutputQuota(request *record.Request) (retryAfterMs uint32, admitted bool) {
+// canReserveOutput reports whether the account of the request's owner has room for its output.
+func (s *Scheduler) canReserveOutput(request *record.Request) bool {
 	account, extraBytes := &s.jobs.outputAccounts[request.JobID.Device.Owner], s.getExtraOutputBytes(request)
-	if extraBytes == 0 || account.debtBytes+account.reservedBytes+extraBytes <= budget.OutputCapacityBytes {
-		return 0, true
-	}
-	return budgetRetryAfterMs, false
+	return extraBytes == 0 || account.debtBytes+account.reservedBytes+extraBytes <= budget.OutputCapacityBytes
 }
 
 // chargeOutput takes the outcome of j.

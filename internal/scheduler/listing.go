@@ -25,7 +25,7 @@ func (s *Scheduler) ListAccusableJobs() (requestDigests []record.Digest, ids []r
 	}
 	for j := s.jobs.table.oldest; j != nil; j = j.next {
 		if j.hasEnded && j.KernelDigest == nil {
-			ids = append(ids, j.Request.JobID)
+			ids = append(ids, j.view.Request.JobID)
 		}
 	}
 	return requestDigests, ids

@@ -44,10 +44,9 @@ func TestBurstsOfLongJobsFailNoJob(t *testing.T) {
 	}
 }
 
-// A run that placement queues behind two others ends after the deadline.
 func TestBurstsOfTheLongestJobsFailNoJob(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "N15-4", checkLimit("failure count", runLongJobBursts(t, 10, 10_000, 0).failureCount, 0))
+	require.NoError(t, checkLimit("failure count", runLongJobBursts(t, 10, 10_000, 0).failureCount, 0))
 }
 
 func TestTwoOwnersThatNeverVoteFailNoLongJob(t *testing.T) {
@@ -62,7 +61,7 @@ func TestTwoOwnersThatNeverVoteFailNoLongJob(t *testing.T) {
 		r := runModel(t, s)
 		failureCount, offeredCount = failureCount+r.failureCount, offeredCount+r.offeredCount
 	}
-	require.Less(t, failureCount, offeredCount/50)
+	require.Less(t, failureCount, offeredCount/200)
 	knownbug.ExpectFailure(t, "N15-5", checkLimit("failure count", failureCount, 0))
 }
 

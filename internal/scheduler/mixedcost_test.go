@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
@@ -227,11 +226,6 @@ func TestLongJobsOfAQuietOwnerBesideAFlood(t *testing.T) {
 		t.Parallel()
 		result := mixedCostScenario{slotCount: 1, workersByKernel: sharedWorkerLayout, floodCostsMs: []int{1000}, quietCostMs: 5000}.runFloods(t, 60_000)
 		require.Zero(t, result.failureCount)
-		knownbug.ExpectFailure(t, "N42-1", checkLimit("refusal count of the quiet owner", result.quietRefusalCount, 0))
+		require.NoError(t, checkLimit("refusal count of the quiet owner", result.quietRefusalCount, 0))
 	})
-}
-
-// runQuietOwner is a rule workload.
-func runQuietOwner(t *testing.T, observe observer) {
-	mixedCostScenario{slotCount: 2, workersByKernel: sharedWorkerLayout, floodCostsMs: []int{1000}, quietCostMs: 8000}.runFloods(t, 8000, observe)
 }

@@ -24,16 +24,13 @@ import (
 
 // The model runs the real scheduler and policies in simulated milliseconds, around modeled devices,
 // seats, workers and attackers. It omits signatures and consensus: a block is delivered by the first
-// commit at least logDelayMs after its entries were queued, so policies see views of that age. Runs start early, and
-// workers use the product's queue and speed meter. No honest part knows who attacks.
+// commit at least logDelayMs after its entries were queued, so policies see views of that age. Jobs enter at seats, since internal/lab/simulator
+// has the relays. Workers use the product's queue and speed meter. No honest part knows who attacks.
 const (
 	commitIntervalMs = 4
 	logDelayMs       = 10
 	uploadMs         = 6
-	// blockTransitMs after its proposal, the other seats have a block. A relay reports an input that takes over
-	// inputReportMs, and a seat reports its workers every statusIntervalMs.
-	blockTransitMs   = 3
-	inputReportMs    = 150
+	// A seat reports its workers every statusIntervalMs.
 	statusIntervalMs = 125
 	failoverMs       = 60
 	// Each seat stalls for up to maxStallMs about once in stallIntervalMs.
@@ -58,8 +55,6 @@ type scenario struct {
 	// shares are equal, and slowdowns are 1, if they are zero.
 	shares    [record.OwnerCount]uint32
 	slowdowns [record.OwnerCount]float64
-	// uploadsAfterAck disables early uploads and starts.
-	uploadsAfterAck bool
 	// slowUploadMs is added to each upload.
 	slowUploadMs int
 	// transferPercent of a job's cost is added to its upload.
@@ -91,11 +86,8 @@ type modelJob struct {
 	inputMs int
 	// relayDelayMs is added to inputMs for the replicas of other owners.
 	relayDelayMs int
-	isAssigned   bool
 	phantom      bool
-	// earlyRuns started before the assignment.
-	earlyRuns []*modelRun
-	status    record.Status
+	status       record.Status
 }
 
 type modelDevice struct {
@@ -121,9 +113,9 @@ type modelSeat struct {
 	intake         []*modelJob
 	queue          []*queuedPayload
 	stalledUntilMs int
-	// earlyDebts is the spent credit for early tasks, by device owner.
-	earlyDebts [record.OwnerCount]int64
-	down       bool
+	view           placement.View
+	viewFilledMs   int64
+	down           bool
 }
 
 type model struct {
@@ -135,7 +127,6 @@ type model struct {
 	nowMs     int
 	height    uint64
 	events    map[int][]func()
-	view      placement.View
 
 	seats   [record.OwnerCount]modelSeat
 	workers [record.OwnerCount][]*modelWorker
@@ -250,7 +241,7 @@ func (m *model) sendOutbox(device *modelDevice) {
 	for !device.blocked && device.sentCount < len(device.outbox) {
 		j := device.outbox[device.sentCount]
 		work := scheduler.MeasureWork(m.manifest, &j.request)
-		seat.pending.Device.JobCount, seat.pending.Device.CostMs = int64(device.sentCount), int64(device.sentCount)*work.CostMs
+		seat.pending.Device = work.Multiply(int64(device.sentCount))
 		if retryAfterMs, admitted := m.scheduler.CheckAdmission(entry, &j.request, work, &seat.pending); !admitted {
 			m.refuseDevice(device, int(retryAfterMs))
 			return
@@ -303,17 +294,12 @@ func (m *model) proposeJobs(owner record.Owner) {
 	for index, j := range seat.intake {
 		jobs[index] = placement.NewJob(&j.request)
 	}
-	m.scheduler.FillView(owner, &m.view)
-	proposals, _ := seat.policy.Propose(context.Background(), &m.view, jobs)
+	m.scheduler.RefreshView(owner, &seat.view, &seat.viewFilledMs)
+	proposals, _ := seat.policy.Propose(context.Background(), &seat.view, jobs)
 	queued := m.openPayload(owner)
 	for index, j := range seat.intake {
 		m.steerProposal(owner, &proposals[index])
 		submission := payload.Submission{SignedRequest: record.SignedRequest{Request: j.request}, DeviceKey: deviceKey, Proposal: proposals[index]}
-		if j.request.JobID.Device.Owner == owner && !m.uploadsAfterAck {
-			submission.HeadStartMs = uint16(logDelayMs + m.slowLogMs)
-			m.startUpload(j)
-			m.scheduleEvent(m.nowMs+blockTransitMs+m.getBlockDelayMs(owner), func() { m.startEarly(j, &submission) })
-		}
 		queued.entries.Submissions = append(queued.entries.Submissions, submission)
 	}
 	queued.jobs, seat.intake = append(queued.jobs, seat.intake...), seat.intake[:0]
@@ -373,24 +359,21 @@ func (m *model) handleResult(result *scheduler.Result) {
 		}
 	}
 	for _, task := range result.NewTasks {
-		m.startTask(task)
-	}
-	for _, task := range result.NewTasks {
-		m.cancelEarlyRuns(task.RequestDigest)
+		if task.Runs {
+			m.addRun(task)
+		}
 	}
 	for _, task := range result.UpdatedTasks {
-		if run := m.workers[task.Worker.Owner][task.Worker.Index].runs[task.RequestDigest]; run != nil {
-			if run.entry.Class = task.Class; task.Class == priority.Penalized {
-				run.worker.queue.SetClass(run, task.Class)
-				m.fillSlots(run.worker)
-			}
+		if run := m.workers[task.Worker.Owner][task.Worker.Index].runs[task.RequestDigest]; run != nil && task.Class == priority.Penalized {
+			run.entry.Class = task.Class
+			run.worker.queue.SetClass(run, task.Class)
+			m.fillSlots(run.worker)
 		}
 	}
 	for _, task := range result.EndedTasks {
 		m.endTask(task)
 	}
 	for _, skip := range result.Skips {
-		m.cancelEarlyRuns(skip.RequestDigest)
 		if device := m.byID[skip.JobID.Device]; skip.Reason == scheduler.SkipRefused {
 			m.refuseDevice(device, int(skip.RetryAfterMs))
 		} else if skip.Reason == scheduler.SkipGap {
@@ -414,24 +397,16 @@ func (m *model) handleAssignment(assignment *record.Assignment) {
 		m.tb.Fatalf("job %v is logged out of order", assignment.Request.JobID)
 	}
 	device.outbox, device.sentCount = device.outbox[1:], max(device.sentCount-1, 0)
-	j.isAssigned = true
 	m.startUpload(j)
 	m.report.countTransfers(assignment, j.phantom)
 }
 
-// startUpload draws the time of the job's input, once. Only an honest delay is reported to the log.
+// startUpload draws the time of the job's input.
 func (m *model) startUpload(j *modelJob) {
-	if j.inputMs != 0 {
-		return
-	}
 	device := m.byID[j.request.JobID.Device]
 	j.inputMs = m.nowMs + uploadMs + m.drawJitterMs() + m.slowUploadMs + int(j.request.CostMs)*m.transferPercent/100
 	if m.getUploadMs != nil {
 		j.inputMs += m.getUploadMs(m.random)
-	}
-	if reportMs := m.nowMs + inputReportMs; j.inputMs > reportMs {
-		m.sendInputReport(j, reportMs, payload.MaxInputPendingMs)
-		m.sendInputReport(j, j.inputMs, 0)
 	}
 	if f := m.findFault(withholdInput, device.id.Owner, nil); f != nil {
 		j.inputMs += int(j.request.CostMs) + f.amount
@@ -442,13 +417,6 @@ func (m *model) startUpload(j *modelJob) {
 	if f := m.findFault(bunchInputs, device.id.Owner, nil); f != nil {
 		j.inputMs += f.amount - m.nowMs%f.amount
 	}
-}
-
-func (m *model) sendInputReport(j *modelJob, atMs int, durationMs uint16) {
-	m.scheduleEvent(atMs, func() {
-		entries := &m.openPayload(j.request.JobID.Device.Owner).entries
-		entries.InputReports = append(entries.InputReports, payload.InputReport{RequestDigest: j.digest, DurationMs: durationMs})
-	})
 }
 
 func (m *model) handleOutcome(outcome *record.Outcome) {

@@ -14,8 +14,6 @@ import (
 
 const (
 	floodDeviceCount = 64
-	// earlyTaskPrice is the credit that a run holds until its assignment, which returns 1 more.
-	earlyTaskPrice = 16
 	// unscoredDelayMs on every vote keeps a score just below avoidance.
 	unscoredDelayMs = 6
 )
@@ -167,9 +165,6 @@ func (m *model) runPeriodicTimers() {
 		if m.nowMs%statusIntervalMs != 0 || m.seats[owner].down {
 			continue
 		}
-		for deviceOwner, debt := range m.seats[owner].earlyDebts {
-			m.seats[owner].earlyDebts[deviceOwner] = max(debt-earlyTaskPrice, 0)
-		}
 		for _, w := range m.workers[owner] {
 			if m.nowMs%(4*statusIntervalMs) == 0 {
 				w.queue.UpdateSlowdown(m.getTime())
@@ -213,8 +208,6 @@ type modelRun struct {
 	shadow      bool
 	holdsSlot   bool
 	done        bool
-	// isEarly is true until the log assigns the run, and hasHeldVote if the run has finished before that.
-	isEarly, hasHeldVote bool
 	// startCount and startMs also change when a suspended run resumes.
 	startCount, startMs int
 	// remainingMs is the work left: now while cores are shared, and otherwise at startMs.
@@ -222,72 +215,16 @@ type modelRun struct {
 }
 
 type modelWorker struct {
-	id          record.WorkerID
-	status      payload.WorkerStatus
-	earlyCounts [record.OwnerCount]int
-	runs        map[record.Digest]*modelRun
-	queue       *slots.Queue[*modelRun]
+	id     record.WorkerID
+	status payload.WorkerStatus
+	runs   map[record.Digest]*modelRun
+	queue  *slots.Queue[*modelRun]
 }
 
 func (m *model) getTime() time.Duration { return time.Duration(m.nowMs) * time.Millisecond }
 
-func (m *model) startEarly(j *modelJob, submission *payload.Submission) {
-	for _, id := range submission.Proposal.Replicas {
-		task, predicted := m.scheduler.PredictTask(j.request.JobID.Device.Owner, id.Owner, submission, j.digest)
-		if !predicted {
-			continue
-		}
-		debt := &m.seats[id.Owner].earlyDebts[j.request.JobID.Device.Owner]
-		ownerLimit, workerLimit := m.scheduler.ComputeEarlyRunLimits(j.request.JobID.Device.Owner, task.Worker)
-		hasCredit := *debt < earlyTaskPrice*ownerLimit
-		if hasCredit && !j.isAssigned && m.workers[id.Owner][task.Worker.Index].acceptsEarlyRun(j, workerLimit) {
-			*debt += earlyTaskPrice
-			run := m.addRun(j, task)
-			run.worker.earlyCounts[run.deviceOwner]++
-			run.isEarly, j.earlyRuns = true, append(j.earlyRuns, run)
-		}
-	}
-}
-
-func (w *modelWorker) acceptsEarlyRun(j *modelJob, limit int64) bool {
-	return w.runs[j.digest] == nil && int64(w.earlyCounts[j.request.JobID.Device.Owner]) < limit
-}
-
-// cancelEarlyRuns ends the job's early runs that the log has not assigned.
-func (m *model) cancelEarlyRuns(digest record.Digest) {
-	j := m.jobs[digest]
-	if j == nil {
-		return
-	}
-	for _, run := range j.earlyRuns {
-		run.worker.earlyCounts[run.deviceOwner]--
-		if run.isEarly {
-			m.endRun(run)
-		}
-	}
-	j.earlyRuns = nil
-}
-
-func (m *model) startTask(task scheduler.Task) {
-	w := m.workers[task.Worker.Owner][task.Worker.Index]
-	switch run := w.runs[task.RequestDigest]; {
-	case !task.Runs:
-	case run == nil || !run.isEarly:
-		m.addRun(m.jobs[task.RequestDigest], task)
-	default:
-		run.isEarly, run.entry.Class = false, task.Class
-		debt := &m.seats[w.id.Owner].earlyDebts[run.deviceOwner]
-		*debt = max(*debt-earlyTaskPrice-1, 0)
-		w.queue.SetClass(run, task.Class)
-		m.fillSlots(w)
-		if run.hasHeldVote {
-			m.sendVote(run)
-		}
-	}
-}
-
-func (m *model) addRun(j *modelJob, task scheduler.Task) *modelRun {
-	w := m.workers[task.Worker.Owner][task.Worker.Index]
+func (m *model) addRun(task scheduler.Task) {
+	j, w := m.jobs[task.RequestDigest], m.workers[task.Worker.Owner][task.Worker.Index]
 	run := &modelRun{job: j, worker: w, deviceOwner: j.request.JobID.Device.Owner}
 	run.shadow = task.AgeMs == 0 && slices.IndexFunc(task.Replicas, func(e record.Endpoint) bool { return e.Worker == w.id }) >= record.VoteQuorum
 	w.runs[j.digest] = run
@@ -296,7 +233,7 @@ func (m *model) addRun(j *modelJob, task scheduler.Task) *modelRun {
 		Cost: time.Duration(j.request.CostMs) * time.Millisecond, AssignedAt: m.getTime() - time.Duration(task.AgeMs)*time.Millisecond,
 	}
 	if j.phantom {
-		return run
+		return
 	}
 	inputMs := j.inputMs
 	if w.id.Owner != run.deviceOwner {
@@ -310,7 +247,6 @@ func (m *model) addRun(j *modelJob, task scheduler.Task) *modelRun {
 			m.fillSlots(w)
 		}
 	})
-	return run
 }
 
 func (m *model) endTask(task scheduler.Task) {
@@ -393,7 +329,7 @@ func (m *model) finishRun(run *modelRun) {
 	m.fillSlots(run.worker)
 	owner, delayMs := run.worker.id.Owner, m.drawJitterMs()
 	// An attacker knows the timers, and leaves room for its own jitter.
-	slackMs := m.scheduler.GetSlackMs(run.deviceOwner, int64(run.job.request.CostMs))
+	slackMs := 20 + run.job.request.CostMs/8
 	if m.findFault(withhold, owner, run) != nil || m.findFault(stallApplier, owner, run) != nil {
 		return
 	} else if f := m.findFault(delayFixed, owner, run); f != nil {
@@ -410,7 +346,7 @@ func (m *model) finishRun(run *modelRun) {
 
 func (m *model) sendVote(run *modelRun) {
 	id := run.worker.id
-	if run.hasHeldVote = run.isEarly; run.isEarly || m.seats[id.Owner].down {
+	if m.seats[id.Owner].down {
 		return
 	}
 	queued := m.openPayload(id.Owner)

@@ -121,16 +121,11 @@ func TestAccusableJobsAreListedUntilTheirEvidenceIsRecorded(t *testing.T) {
 	require.True(t, c.proposeEvidence(c.newForgedVote(digest, 0, 2, added)))
 	requireAccusable(nil, nil)
 
-	// The forger is now a suspect, and its shadow run outlives a job.
-	var shadows []*record.Extension
-	for len(shadows) == 0 {
-		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
-		digest, shadows = result.NewTasks[0].RequestDigest, filterRecords[*record.Extension](result.Records)
-		for _, replica := range findOnly[*record.Assignment](t, result.Records).Replicas {
-			c.vote(replica.Worker.Owner, digest, correctOutput)
-		}
-	}
-	requireAccusable(nil, []record.JobID{shadows[0].JobID})
+	// A late run outlives its job.
+	c = newCluster(t, 14, 4)
+	id := c.newRequest(0).JobID
+	digest = c.certifyWithoutOwner1()
+	requireAccusable(nil, []record.JobID{id})
 	c.vote(1, digest, correctOutput)
 	requireAccusable(nil, nil)
 }

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
@@ -8,21 +10,50 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// isEarlyStart reports whether workers may start author's submission before its commit. An author
-// speaks only for its own devices, whose keys it controls, so the signature need not be checked first.
-func isEarlyStart(author record.Owner, submission *payload.Submission) bool {
-	return submission.HeadStartMs != 0 && submission.Request.JobID.Device.Owner == author && len(submission.Proposal.Replicas) >= record.VoteQuorum
+// newDemand describes the next job. Its position is that of the proposed relay, or else scatters consecutive jobs.
+func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest, costMs int64, proposal *placement.Proposal) fleet.Demand {
+	demand := fleet.Demand{DeviceOwner: request.JobID.Device.Owner, CostMs: costMs, KernelDigest: kernelDigest, Position: uint16(t.lastSerial * 0x9e3779b97f4a7c15 >> 48)}
+	if count := len(t.fleet.Groups[demand.DeviceOwner].Workers); len(proposal.Replicas) > 0 && int(proposal.RelayIndex) < count {
+		demand.Position = uint16((int(proposal.RelayIndex)<<16 + count - 1) / count)
+	}
+	return demand
 }
 
-// getProposedRelay returns the worker that is the relay unless the proposal is repaired.
-func getProposedRelay(submission *payload.Submission) record.WorkerID {
-	deviceOwner := submission.Request.JobID.Device.Owner
-	for _, id := range submission.Proposal.Replicas {
-		if id.Owner == deviceOwner && submission.Proposal.RelayIndex != placement.NoRelay {
-			return id
+// runPlan holds the workers of a job's first runs. The first proposedCount are those that the proposal names.
+type runPlan struct {
+	workers              [record.VoteQuorum + placement.MaxExtraReplicas]*fleet.Worker
+	count, proposedCount int
+	isRepaired           bool
+}
+
+func (p *runPlan) lacksOwner(owner record.Owner) bool {
+	return !slices.ContainsFunc(p.workers[:p.count], func(w *fleet.Worker) bool { return w.GetOwner() == owner })
+}
+
+// planRuns takes the proposed workers that stand, and completes them. Admission has ensured that record.VoteQuorum owners have a worker.
+func (t *tracker) planRuns(demand *fleet.Demand, proposed []record.WorkerID, isRelayed bool) (plan runPlan) {
+	for _, id := range proposed[:min(len(proposed), len(plan.workers)-placement.MaxExtraReplicas*countTrue(isRelayed))] {
+		if w := t.fleet.FindWorker(id); w.Accepts(demand) && plan.lacksOwner(id.Owner) && (isRelayed || t.isAdequate(w, demand, &plan)) {
+			plan.workers[plan.count] = w
+			plan.count++
+		} else {
+			plan.isRepaired = true
 		}
 	}
-	return record.WorkerID{Owner: deviceOwner, Index: submission.Proposal.RelayIndex}
+	for plan.proposedCount = plan.count; plan.count < record.VoteQuorum; plan.count++ {
+		plan.workers[plan.count], plan.isRepaired = t.fleet.FindBest(demand, plan.lacksOwner), true
+	}
+	return plan
+}
+
+// isAdequate reports whether a run on w would end within twice its cost, or about as soon as on the best worker that plan could take.
+// An extra replica needs a free slot.
+func (t *tracker) isAdequate(w *fleet.Worker, demand *fleet.Demand, plan *runPlan) bool {
+	rankMs, hasFreeSlot := t.fleet.ComputeRankMs(w, demand), w.PendingCount < t.fleet.Groups[w.GetOwner()].CountSlots(w)
+	if isPrompt := hasFreeSlot && rankMs <= 2*demand.CostMs; isPrompt || plan.count >= record.VoteQuorum {
+		return isPrompt
+	}
+	return rankMs <= t.fleet.ComputeRankMs(t.fleet.FindBest(demand, plan.lacksOwner), demand)*5/4
 }
 
 // assignedJob holds in one allocation what an assignment publishes.
@@ -32,46 +63,30 @@ type assignedJob struct {
 	replicas   [record.VoteQuorum]record.Endpoint
 }
 
-// newDemand describes the next job of the request's owner.
-func (t *tracker) newDemand(request *record.Request, kernelDigest *record.Digest, costMs int64) fleet.Demand {
-	owner := request.JobID.Device.Owner
-	return fleet.Demand{
-		Request: request, DeviceOwner: owner, CostMs: costMs, Class: t.accounts.Owners[owner].GetClass(),
-		KernelDigest: kernelDigest, DelaysMs: &t.findStanding(owner, kernelDigest).DelaysMs,
-	}
-}
-
 // assignJob starts an admitted job. relay is nil unless it has sent the request.
-func (t *tracker) assignJob(author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker, device *principal, kernelDigest *record.Digest, costMs, extraOutputBytes int64) {
-	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author}}
-	assignment := &published.assignment
+func (t *tracker) assignJob(j *job, plan *runPlan, author record.Owner, submission *payload.Submission, digest record.Digest, relay *fleet.Worker) {
+	published := &assignedJob{assignment: record.Assignment{Request: submission.Request, EntrySeat: author, Repaired: plan.isRepaired}}
+	assignment, account := &published.assignment, &t.accounts.Owners[j.DeviceOwner]
 	t.lastSerial++
-	t.retainUserKernel(kernelDigest)
-	j := &job{
-		Demand: t.newDemand(&assignment.Request, kernelDigest, costMs), view: &published.view, device: device, serial: t.lastSerial, extraOutputBytes: extraOutputBytes,
-		assignedMs: t.clock.nowMs, retryMs: neverMs, standing: t.findStanding(assignment.Request.JobID.Device.Owner, kernelDigest),
+	j.view, j.serial, j.class, j.assignedMs, j.retryMs = &published.view, t.lastSerial, account.GetClass(), t.clock.nowMs, neverMs
+	j.outputs, assignment.Replicas = j.outputStorage[:0], published.replicas[:0]
+	for index, w := range plan.workers[:plan.count] {
+		r := t.startRun(j, w)
+		r.verdict, r.isBound = verdictNone, relay != nil && index < plan.proposedCount
+		assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
 	}
-	j.outputs, j.Position, assignment.Replicas = j.outputStorage[:0], t.choosePosition(j, &submission.Proposal), published.replicas[:0]
-	if author == j.DeviceOwner || relay != nil {
-		j.orderingMs = min(int64(submission.HeadStartMs), maxOrderingMs)
-	}
-	if relay == nil {
-		t.placeRuns(j, submission.Proposal.Replicas, isEarlyStart(author, submission), assignment)
-		assignment.Relay = t.chooseRelay(j, author, submission)
-	} else {
-		t.startAcceptedRuns(j, submission.Proposal.Replicas, assignment)
-		t.placeRuns(j, nil, false, assignment)
+	if relay != nil {
 		assignment.Relay = relay.Endpoint
 		t.output.stats.RelayedJobs++
+	} else if submission.Proposal.RelayIndex != placement.NoRelay || author != j.DeviceOwner {
+		assignment.Relay = t.chooseRelay(j)
 	}
-	published.view = Job{Request: j.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
+	published.view = Job{Request: &assignment.Request, RequestDigest: digest, Relay: assignment.Relay, Replicas: assignment.Replicas}
 	t.output.emitRecord(assignment)
 	t.output.stats.Repairs += uint64(countTrue(assignment.Repaired))
-	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.Class >= priority.BestEffort))
+	t.output.stats.BestEffortJobs[j.DeviceOwner] += uint64(countTrue(j.class >= priority.BestEffort))
 
-	t.accounts.Owners[j.DeviceOwner].ChargeJob(costMs)
-	j.standing.CountJob()
-	t.refillHedgeBudget(j.DeviceOwner, j.getHedgePriceMicros()/jobsPerHedge)
+	account.ChargeJob(j.CostMs)
 	t.countWork(j, 1)
 	t.addShadow(j)
 	j.wakeMs = t.computeWakeMs(j)
@@ -83,89 +98,14 @@ func (t *tracker) assignJob(author record.Owner, submission *payload.Submission,
 	})
 }
 
-// choosePosition returns the position of the proposed relay, or else scatters consecutive jobs.
-func (t *tracker) choosePosition(j *job, proposal *placement.Proposal) uint16 {
-	if count := len(t.fleet[j.DeviceOwner].Workers); len(proposal.Replicas) > 0 && int(proposal.RelayIndex) < count {
-		return uint16((int(proposal.RelayIndex)<<16 + count - 1) / count)
-	}
-	return uint16(j.serial * 0x9e3779b97f4a7c15 >> 48)
-}
-
-// startFirstRun adds w to assignment.
-func (t *tracker) startFirstRun(j *job, w *fleet.Worker, delayMs int64, assignment *record.Assignment) *run {
-	r := t.startRun(j, w, delayMs)
-	r.outlivesJob, j.predictedEndMs = r.waitMs == 0, max(j.predictedEndMs, t.limitEndMs(j, r, r.getPredictedEndMs()))
-	assignment.Replicas = append(assignment.Replicas, *w.Endpoint)
-	return r
-}
-
-// startAcceptedRuns starts the runs that a relay has bound. A worker knows its queue better than the log does.
-func (t *tracker) startAcceptedRuns(j *job, accepted []record.WorkerID, assignment *record.Assignment) {
-	for _, id := range accepted[:min(len(accepted), record.VoteQuorum)] {
-		if w := t.fleet.FindWorker(id); w.Accepts(&j.Demand) && j.isUnassigned(id.Owner) {
-			t.startFirstRun(j, w, 0, assignment).isAccepted = true
-		}
-	}
-}
-
-// placeRuns completes the job's first runs: the proposed ones that stand, and the scheduler's own choice for the
-// rest. Admission has ensured that record.VoteQuorum owners have a worker.
-func (t *tracker) placeRuns(j *job, proposed []record.WorkerID, isEarly bool, assignment *record.Assignment) {
-	// A run that has started early loses that lead if it moves.
-	moveMs := addedRunDelayMs * int64(countTrue(isEarly))
-	for _, id := range proposed[:min(len(proposed), record.VoteQuorum+placement.MaxExtraReplicas)] {
-		w := t.checkReplica(j, id, moveMs, len(assignment.Replicas) >= record.VoteQuorum)
-		isRepaired := w == nil || w.Endpoint.Worker != id
-		if assignment.Repaired = assignment.Repaired || isRepaired; w != nil {
-			t.startFirstRun(j, w, moveMs*int64(countTrue(isRepaired)), assignment)
-		}
-	}
-	for len(assignment.Replicas) < record.VoteQuorum {
-		assignment.Repaired = true
-		t.startFirstRun(j, t.fleet.FindBest(&j.Demand, j.isUnassigned), moveMs, assignment)
-	}
-}
-
-// checkReplica returns the proposed worker, an adequate worker of the same owner, or nil.
-func (t *tracker) checkReplica(j *job, id record.WorkerID, toleranceMs int64, isExtra bool) *fleet.Worker {
-	if id.Owner >= record.OwnerCount || !j.isUnassigned(id.Owner) {
-		return nil
-	}
-	w := t.fleet.FindWorker(id)
-	if !t.fleet.IsAdequate(w, &j.Demand, toleranceMs) {
-		if w = t.fleet.FindInGroup(id.Owner, &j.Demand); !t.fleet.IsAdequate(w, &j.Demand, 0) {
-			return nil
-		}
-	}
-	if isExtra && !t.hasSpareSlot(w) {
-		return nil
-	}
-	return w
-}
-
-// hasSpareSlot limits extra replicas to slots that no job needs.
-func (t *tracker) hasSpareSlot(w *fleet.Worker) bool {
-	group := &t.fleet[w.GetOwner()]
-	return w.HasFreeSlot(priority.Penalized) && 8*group.CountRuns(priority.Penalized) < 7*group.GetUsableSlots()
-}
-
-// chooseRelay keeps a relay to which the device is already uploading, since a further transfer between workers costs
-// less than a second upload. Otherwise it prefers the replica of the device's owner. It returns nil if there is none,
-// or if that owner itself asks for none.
-func (t *tracker) chooseRelay(j *job, author record.Owner, submission *payload.Submission) *record.Endpoint {
-	group, w := &t.fleet[j.DeviceOwner], t.fleet.FindWorker(getProposedRelay(submission))
-	switch own := &j.runs[j.DeviceOwner]; {
-	case submission.Proposal.RelayIndex == placement.NoRelay && author == j.DeviceOwner:
-		return nil
-	case isEarlyStart(author, submission) && w.CanRelay():
+// chooseRelay returns the worker that takes the upload of a job without a relay: the replica of the device's owner, another of its
+// workers, or nil.
+func (t *tracker) chooseRelay(j *job) *record.Endpoint {
+	switch group, own := &t.fleet.Groups[j.DeviceOwner], &j.runs[j.DeviceOwner]; {
 	case own.state == runPending:
-		w = own.worker
-	case group.GetUsableSlots() == 0:
-		return nil
-	case len(submission.Proposal.Replicas) == 0 || !w.CanRelay():
-		if w = group.FindNear(j.Position, (*fleet.Worker).CanRelay); w == nil {
-			w = group.FindNear(j.Position, func(w *fleet.Worker) bool { return w.Slots > 0 })
-		}
+		return own.worker.Endpoint
+	case group.GetUsableSlots() > 0:
+		return group.FindNear(j.Position, (*fleet.Worker).IsUp).Endpoint
 	}
-	return w.Endpoint
+	return nil
 }

@@ -1,14 +1,16 @@
 package scheduler
 
 import (
+	"cmp"
 	"iter"
-	"slices"
+	"math"
 
 	"github.com/kaldmark-port/tallyport/internal/histogram"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -57,7 +59,7 @@ type Worker struct {
 
 // FindWorkerByKey returns owner's worker that is enrolled with key.
 func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (Worker, bool) {
-	if found := s.fleet[owner].ByKey[key]; found != nil {
+	if found := s.fleet.Groups[owner].ByKey[key]; found != nil {
 		return describeWorker(found), true
 	}
 	return Worker{}, false
@@ -66,26 +68,20 @@ func (s *Scheduler) FindWorkerByKey(owner record.Owner, key record.PublicKey) (W
 func describeWorker(w *fleet.Worker) Worker {
 	return Worker{
 		Endpoint: *w.Endpoint, Name: w.Name, State: w.State, Slots: w.DeclaredSlots, SlowdownPercent: w.SlowdownPercent,
-		Kernels: w.Kernels, RunCount: int(w.Loads.SumThrough(priority.Penalized).RunCount),
+		Kernels: w.Kernels, RunCount: int(w.PendingCount),
 		IsDelegated: w.Delegations.Find(w.Endpoint.TLSKey) != nil,
 	}
 }
 
-// EstimateJobDelayMs returns how long the jobs of the highest class in use now wait for workers, in their queues or on
-// shared cores. It is the median over the worker owners.
-func (s *Scheduler) EstimateJobDelayMs() int64 {
-	loads, class := s.sumCapacity(s.GetOwnerSlots(), (*fleet.Group).GetCapacity).Loads, priority.Guaranteed
-	for class < priority.Penalized && loads[class].RunCount == 0 {
-		class++
+// EstimateJobDelayMs returns how long jobs now wait for workers, in their queues or on shared cores. It is that of the device owner
+// with the shortest wait among those with open jobs, so that no owner can raise it for another.
+func (s *Scheduler) EstimateJobDelayMs() (delayMs int64) {
+	for owner, ownerDelayMs := range s.output.voteDelaysMs {
+		if s.accounts.Owners[owner].Open.JobCount > 0 {
+			delayMs = min(cmp.Or(delayMs, math.MaxInt64), max(ownerDelayMs, 1))
+		}
 	}
-	var delaysMs [record.OwnerCount]int64
-	for index := range s.fleet {
-		capacity := s.fleet[index].GetCapacity()
-		meanCostMs := loads[class].CostMs / max(loads[class].RunCount, 1)
-		delaysMs[index] = capacity.EstimateWaitMs(class) + meanCostMs*(capacity.GetSlowdownPercent()-100)/100
-	}
-	slices.Sort(delaysMs[:])
-	return delaysMs[record.OwnerCount/2]
+	return delayMs
 }
 
 // GetPenalizedOwners marks the owners that were lately proven faulty, or flood the log with jobs that lack inputs.
@@ -98,8 +94,8 @@ func (s *Scheduler) GetPenalizedOwners() (isPenalized [record.OwnerCount]bool) {
 
 // ListWorkers returns owner's workers, by index.
 func (s *Scheduler) ListWorkers(owner record.Owner) []Worker {
-	workers := make([]Worker, len(s.fleet[owner].Workers))
-	for index, w := range s.fleet[owner].Workers {
+	workers := make([]Worker, len(s.fleet.Groups[owner].Workers))
+	for index, w := range s.fleet.Groups[owner].Workers {
 		workers[index] = describeWorker(w)
 	}
 	return workers
@@ -158,9 +154,7 @@ func (s *Scheduler) GetOpenJobCount() int {
 type Status struct {
 	ClockMs      uint64
 	OpenJobCount int
-	// SlackMs is the least lateness that any device owner's hedge timers allow.
-	SlackMs int64
-	Owners  [record.OwnerCount]OwnerStatus
+	Owners       [record.OwnerCount]OwnerStatus
 }
 
 // OwnerStatus is one owner's part of a Status.
@@ -178,7 +172,7 @@ type OwnerStatus struct {
 	// Throttled is true while the owner's new jobs are best-effort or penalized.
 	Throttled  bool
 	SeatSilent bool
-	// ScoreMilli and Suspects are this device owner's row of standing. A score of 1,000 is a mean delay of 1 ms.
+	// ScoreMilli and Suspects are this device owner's row of standing. An owner that misses every run has standing.MissScore.
 	ScoreMilli [record.OwnerCount]int64
 	Suspects   [record.OwnerCount]bool
 	// EvidenceCount is the number of evidence records against the owner.
@@ -189,33 +183,22 @@ type OwnerStatus struct {
 func (s *Scheduler) GetStatus() Status {
 	status := Status{ClockMs: uint64(s.clock.nowMs)}
 	for index := range status.Owners {
-		group, account, row, ownerStatus := &s.fleet[index], &s.accounts.Owners[index], &s.standings[index], &status.Owners[index]
-		capacity := group.GetCapacity()
+		group, account, ownerStatus := &s.fleet.Groups[index], &s.accounts.Owners[index], &status.Owners[index]
 		*ownerStatus = OwnerStatus{
 			DeviceCount: len(s.directories[index].devices), WorkerCount: len(group.Workers),
-			Slots: int(group.GetUsableSlots()), RunCount: int(capacity.Loads.SumThrough(priority.Penalized).RunCount), OpenWork: account.Open,
+			Slots: int(group.GetUsableSlots()), OpenWork: account.Open,
 			Throttled: account.GetClass() >= priority.BestEffort, SeatSilent: group.IsSilent, EvidenceCount: s.accusations[index].evidenceCount,
 		}
 		for _, w := range group.Workers {
 			ownerStatus.UpWorkerCount += countTrue(w.Slots > 0 && !group.IsSilent)
+			ownerStatus.RunCount += int(w.PendingCount)
 		}
 		for other := range record.Owner(record.OwnerCount) {
-			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = row.GetScoreMicros(other), row.IsSuspect(other)
-			if s.jobs.isAbsent(other) { // That explains missing votes, but must not hide a forgery from operators.
-				ownerStatus.Suspects[other] = row.HasForged(other)
-			}
+			ownerStatus.ScoreMilli[other], ownerStatus.Suspects[other] = s.standing.GetScore(record.Owner(index), other), s.standing.IsSuspect(record.Owner(index), other)
 		}
 		status.OpenJobCount += int(ownerStatus.OpenWork.JobCount)
-		if slackMs := row.GetSlackMs(0); index == 0 || slackMs < status.SlackMs {
-			status.SlackMs = slackMs
-		}
 	}
 	return status
-}
-
-// GetSlackMs returns the lateness from which a run of costMs for a device of deviceOwner is now overdue.
-func (s *Scheduler) GetSlackMs(deviceOwner record.Owner, costMs int64) int64 {
-	return s.standings[deviceOwner].GetSlackMs(costMs)
 }
 
 // Stats counts events since New or Restore. They are not part of the snapshot.
@@ -269,11 +252,14 @@ func (s *Scheduler) CheckAdmission(seat record.Owner, request *record.Request, w
 	if work.JobCount == 0 {
 		return 0, true
 	}
-	query := admission.Query{Owner: device.Owner, CostMs: work.CostMs, Device: pending.Device, Pending: &pending.Owners}
+	query := admission.Query{Owner: device.Owner, Job: work, Device: pending.Device, Pending: &pending.Owners}
 	if found := s.directories[device.Owner].devices[device.Name]; found != nil {
 		query.Device = query.Device.Add(found.openWork)
 	}
-	return s.checkQuota(query, request, s.findKernelDigest(request))
+	proposal := new(placement.Proposal)
+	demand := s.jobs.newDemand(request, s.findKernelDigest(request), work.CostMs, proposal)
+	_, retryAfterMs = s.admitJob(request, &demand, &query, proposal, false)
+	return retryAfterMs, retryAfterMs == 0
 }
 
 // OutputNeed says whether the log needs the bytes of a vote's large output.

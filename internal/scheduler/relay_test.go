@@ -114,11 +114,6 @@ func runRelayWithoutSeats(t *testing.T, observe observer) {
 		votes.Votes = append(votes.Votes, c.signVote(replica, result.NewTasks[0].RequestDigest, correctOutput)...)
 	}
 	require.Equal(t, record.StatusCertified, findOnly[*record.Outcome](t, c.apply(carrier, votes).Records).Status)
-
-	// The workers behind a silent seat count toward the capacity while they vote.
-	require.Equal(t, []bool{false, true}, []bool{c.scheduler.IsExcluded(1), c.scheduler.GetStatus().Owners[1].SeatSilent})
-	c.advanceClock(1100)
-	require.True(t, c.scheduler.IsExcluded(1))
 }
 
 func runRelayHedges(t *testing.T, observe observer) {
@@ -163,11 +158,11 @@ func runRelayHedges(t *testing.T, observe observer) {
 	require.Zero(t, c.scheduler.GetStats().JunkEntries[carrier])
 	c.apply(carrier, payload.Payload{Votes: c.signVote(replicas[2], digest, correctOutput)})
 
-	// Without the relay, the log hedges a run that it scores as missed.
+	// Without the relay, the log hedges a run 2 s later.
 	digest = startJob()
 	isHedge := func(item record.Record) bool {
 		extension, isExtension := item.(*record.Extension)
 		return isExtension && extension.RequestDigest == digest && extension.Reason == record.ReasonOverdue
 	}
-	require.True(t, slices.ContainsFunc(c.advanceClock(1000), isHedge))
+	require.True(t, slices.ContainsFunc(c.advanceClock(2200), isHedge))
 }

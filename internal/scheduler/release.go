@@ -16,9 +16,6 @@ import (
 // This file releases versions of users' kernels without an amendment. A version is released once record.Quorum owners
 // approve the same entry, and until fewer than record.VoteQuorum do. Its name and version then never get another digest.
 
-// releasesVersion is the first snapshot version with the releases and the charges for large outputs.
-const releasesVersion = 34
-
 type releases struct {
 	// approvals and revisions are indexed by owner.
 	approvals [record.OwnerCount][]payload.Approval

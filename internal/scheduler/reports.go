@@ -32,7 +32,7 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 				s.stopWorker(w)
 				w.Endpoint = &record.Endpoint{Worker: status.Worker, Address: status.Address, TLSKey: w.Endpoint.TLSKey}
 			}
-			s.fleet[block.Author].SetStatus(w, &status)
+			s.fleet.Groups[block.Author].SetStatus(w, &status)
 			s.applyDelegation(w, &status)
 		}
 	}
@@ -54,7 +54,7 @@ func (s *Scheduler) applyDelegation(w *fleet.Worker, status *payload.WorkerStatu
 
 // stopWorker marks w as down. The sweep later in the commit moves its runs.
 func (s *Scheduler) stopWorker(w *fleet.Worker) {
-	s.fleet[w.GetOwner()].SetStatus(w, &payload.WorkerStatus{State: payload.WorkerDown})
+	s.fleet.Groups[w.GetOwner()].SetStatus(w, &payload.WorkerStatus{State: payload.WorkerDown})
 	if w.PendingCount == 0 {
 		return
 	}
@@ -126,7 +126,7 @@ func (s *Scheduler) applyVote(vote proposedVote) {
 	s.setCountedOutput(j, vote)
 	s.output.emitRecord(vote.counted)
 	s.output.CarriedEntries[vote.author][j.DeviceOwner]++
-	s.fleet[vote.Worker.Owner].LastVoteMs = s.clock.nowMs
+	s.fleet.Groups[vote.Worker.Owner].LastVoteMs = s.clock.nowMs
 	s.jobs.countVote(j, vote.Vote)
 }
 
@@ -159,12 +159,15 @@ func (s *Scheduler) applyDeclinesAndInputReports(block *blockState) {
 			if j.KernelDigest != nil {
 				j.runs[block.Author].kernelFault = decline.KernelFault
 			}
+			if j.hasVote() && s.clock.getTimerMs() > j.runs[block.Author].startMs+j.CostMs {
+				s.jobs.markMissed(j, &j.runs[block.Author]) // It has cost the job as much as a withheld vote.
+			}
 			s.jobs.abandonRun(j, &j.runs[block.Author], record.ReasonDeclined)
 		}
 	}
 	for _, report := range entries.InputReports {
-		if j := s.jobs.table.byDigest[report.RequestDigest]; j != nil {
-			s.jobs.applyInputReport(j, block.Author, report)
+		if j := s.jobs.table.byDigest[report.RequestDigest]; j != nil && report.State != payload.InputLateAtReplica && (block.Author == j.DeviceOwner || !j.isUnassigned(block.Author)) {
+			j.inputStates[block.Author] = max(j.inputStates[block.Author], report.State)
 		}
 	}
 }

@@ -53,25 +53,6 @@ func TestRestoreAtEveryCommit(t *testing.T) {
 	}
 }
 
-// A submission that adds a shadow on a straggler must leave no work for the next commit, since no snapshot would hold it.
-func TestRestoreAfterStragglerShadowGivesTheSameRecords(t *testing.T) {
-	c := newCluster(t, 28, 8)
-	straggler := record.WorkerID{Owner: 1}
-	for range 2 {
-		c.apply(1, payload.Payload{Declines: []payload.Decline{{RequestDigest: c.startJob(), Worker: straggler}}})
-	}
-	c.advanceClock(1000) // The avoidance ends.
-	c.startJob()         // This commit adds a shadow on the straggler, and is the snapshot point.
-
-	restored := *c
-	var err error
-	restored.scheduler, err = scheduler.Restore(c.Manifest, c.scheduler.AppendSnapshot(nil))
-	require.NoError(t, err)
-
-	expected, actual := c.applyBlocks(5).Records, restored.applyBlocks(5).Records
-	require.Equal(t, len(expected), len(actual), "record count of the restored scheduler in the commit after the snapshot")
-}
-
 // getReleasedWorkerKey returns the key of a worker in the released snapshots. Nobody has its private key.
 func getReleasedWorkerKey(id record.WorkerID) record.PublicKey {
 	return sha256.Sum256(fmt.Append(nil, id))

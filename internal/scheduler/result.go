@@ -36,8 +36,7 @@ type Result struct {
 	// NewTasks may name a worker and job again: a relay that became a replica, or a worker that
 	// declined or went down and is asked once more.
 	NewTasks []Task
-	// UpdatedTasks are the earlier tasks of jobs that gained replicas, and those whose class has changed. Unless
-	// it is priority.Penalized, the new class applies only to a run that still lacks its input.
+	// UpdatedTasks are the earlier tasks of jobs that gained replicas, and those that have become priority.Penalized.
 	UpdatedTasks []Task
 	// EndedTasks tell workers to stop a run and drop its input. Each worker that got a task gets
 	// its end, whether it has voted or not.

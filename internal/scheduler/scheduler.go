@@ -39,13 +39,11 @@ type Scheduler struct {
 	authors      [record.OwnerCount]author
 	directories  [record.OwnerCount]directory
 	accusations  [record.OwnerCount]accusations
-	standings    [record.OwnerCount]standing.Row
+	standing     standing.Matrix
 	fleet        fleet.Fleet
 	accounts     admission.Accounts
 	jobs         tracker
 	releases     releases
-	// isExcluded marks the worker owners that accounts.Capacity leaves out.
-	isExcluded [record.OwnerCount]bool
 
 	// departingOwners are those that an accepted amendment replaces.
 	departingOwners []record.Owner
@@ -64,6 +62,8 @@ type output struct {
 	// committee is that of the last Apply, also for the records of EndEpoch.
 	committee record.Committee
 	stats     Stats
+	// voteDelaysMs holds, by device owner, a moving average of the time beyond its cost until a job's first vote.
+	voteDelaysMs [record.OwnerCount]int64
 }
 
 func (o *output) emitRecord(item record.Record) { o.Records = append(o.Records, item) }
@@ -77,8 +77,9 @@ func (o *output) emitOutcome(outcome *record.Outcome) {
 // New returns the state before the first commit.
 func New(m *manifest.Manifest) *Scheduler {
 	s := new(Scheduler)
+	s.fleet.Standing = &s.standing
 	s.jobs = tracker{
-		clock: &s.clock, fleet: &s.fleet, accounts: &s.accounts, standings: &s.standings, output: &s.output,
+		clock: &s.clock, fleet: &s.fleet, accounts: &s.accounts, standing: &s.standing, output: &s.output,
 		reportContradiction: s.reportContradiction, getLastBlockMs: s.getLastBlockMs, table: newJobTable(),
 	}
 	for index := range s.directories {
@@ -93,8 +94,7 @@ func (s *Scheduler) setManifest(m *manifest.Manifest) {
 	s.manifest, s.verifier = m, certificate.NewVerifier(m)
 	s.updateReleases()
 	for index := range m.Owners {
-		s.fleet[index].ContractedSlots = int64(m.Owners[index].ContractedSlots)
-		s.accounts.Owners[index].Share = int64(m.Owners[index].GetShare())
+		s.fleet.Groups[index].ContractedSlots = int64(m.Owners[index].ContractedSlots)
 	}
 	s.updateDerivedState()
 }
@@ -115,14 +115,17 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.forEachBlock((*Scheduler).applyDeclinesAndInputReports)
 	s.jobs.runTimers()
 	s.jobs.sweepRuns()
-	s.fleet.ReleaseCommonStragglers()
-	s.applyStanding()
+	if s.updateDerivedState() {
+		s.jobs.demotePenalizedJobs()
+	}
 	s.jobs.reviewChangedJobs()
 	s.forEachBlock((*Scheduler).applySubmissions)
 	s.applyWaitingRequests()
 	s.countPostponedVotes()
 	s.forEachBlock((*Scheduler).applyEvidence)
-	s.updateDerivedState() // The next commit must start from what Restore would derive.
+	if s.updateDerivedState() { // The next commit must start from what Restore would derive.
+		s.jobs.demotePenalizedJobs()
+	}
 	s.blocks, s.output.Result = slices.Delete(s.blocks, 0, len(s.blocks)), nil
 	return result
 }
@@ -138,17 +141,13 @@ func (s *Scheduler) advanceClock(nowMs int64) {
 		return
 	}
 	stepMs, secondCount := s.clock.advanceTo(nowMs)
-	s.accounts.AdvanceClock(stepMs, secondCount)
-	s.fleet.AdvanceClock(stepMs, secondCount)
-	s.jobs.confirmedDelays.AdvanceClock(stepMs, DeadlineMs)
-	s.jobs.refillHedgeBudgets(stepMs)
-	s.jobs.ageUserKernels(secondCount)
+	s.accounts.AdvanceClock(stepMs)
 	s.jobs.drainOutputDebts(stepMs)
 	for index := range s.authors {
 		s.authors[index].budget.RefillBuckets(stepMs)
-		for range secondCount {
-			s.standings[index].AdvanceSecond()
-		}
+	}
+	for range secondCount {
+		s.standing.AdvanceSecond()
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 
 // countJobsOnSharedWorkers returns how many of 25 jobs of each owner are admitted at once. Each owner's worker with
 // index i offers the kernels whose indexes are in kernelsByWorker[i]. The owners use the kernelCount kernels in turn.
-func countJobsOnSharedWorkers(t *testing.T, workerCount, kernelCount int, kernelsByWorker [][]int, observers ...observer) int {
-	const costMs, slotCount = 2000, 2
+func countJobsOnSharedWorkers(t *testing.T, kernelCount int, kernelsByWorker [][]int, observers ...observer) int {
+	const workerCount, costMs, slotCount = 42, 2000, 2
 	kernels := make([]manifest.Kernel, kernelCount)
 	for index := range kernels {
 		kernels[index] = userKernel
@@ -41,24 +41,15 @@ func countJobsOnSharedWorkers(t *testing.T, workerCount, kernelCount int, kernel
 
 func TestKernelsOnTheSameWorkersShareOneAdmissionLimit(t *testing.T) {
 	t.Parallel()
-	for _, kernelIndexes := range [][]int{{0}, {0, 1, 2, 3, 4, 5, 6}} {
-		kernelCount, kernelsByWorker := len(kernelIndexes), [][]int{kernelIndexes}
-		require.LessOrEqual(t, countJobsOnSharedWorkers(t, 42, kernelCount, kernelsByWorker),
-			countJobsOnSharedWorkers(t, record.OwnerCount, kernelCount, kernelsByWorker), "%d kernels", kernelCount)
-	}
+	require.Equal(t, countJobsOnSharedWorkers(t, 1, [][]int{{0}}), countJobsOnSharedWorkers(t, 7, [][]int{{0, 1, 2, 3, 4, 5, 6}}))
 }
 
 func TestKernelsLimitEachOtherByTheirSharedSlots(t *testing.T) {
 	t.Parallel()
-	identicalCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0, 1}, {0, 1}})
-	overlappingCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0}, {0, 1}, {1}})
-	disjointCount := countJobsOnSharedWorkers(t, 42, 2, [][]int{{0}, {0}, {1}, {1}})
-	require.Equal(t, countJobsOnSharedWorkers(t, 42, 1, [][]int{{0}, {0}}), identicalCount)
+	identicalCount := countJobsOnSharedWorkers(t, 2, [][]int{{0, 1}, {0, 1}})
+	overlappingCount := countJobsOnSharedWorkers(t, 2, [][]int{{0}, {0, 1}, {1}})
+	disjointCount := countJobsOnSharedWorkers(t, 2, [][]int{{0}, {0}, {1}, {1}})
+	require.Equal(t, countJobsOnSharedWorkers(t, 1, [][]int{{0}, {0}}), identicalCount)
 	require.Less(t, identicalCount, overlappingCount)
 	require.Less(t, overlappingCount, disjointCount)
-}
-
-// runSharedWorkers is a rule workload.
-func runSharedWorkers(t *testing.T, observe observer) {
-	countJobsOnSharedWorkers(t, 42, 3, [][]int{{0, 2}, {0, 1}, {1}}, observe)
 }

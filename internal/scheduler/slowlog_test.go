@@ -13,18 +13,11 @@ func newSlowLogScenario(slowLogMs int) scenario {
 	return s
 }
 
-// A job that does not start early takes a further pass through the log.
-func TestOwnerWithALargeShareStartsEarlyOnASlowLog(t *testing.T) {
-	t.Parallel()
-	const slowLogMs = 50
-	r := runModel(t, newSlowLogScenario(slowLogMs))
-	requireAllCertified(t, r)
-	require.Less(t, r.getPercentileMs(99, 0), r.getPercentileMs(50, 0)+slowLogMs*2/3)
-}
-
 func TestStaleViewsOverfillNoOwner(t *testing.T) {
 	t.Parallel()
-	r := runModel(t, newSlowLogScenario(130))
-	requireAllCertified(t, r)
-	require.Less(t, r.stats.Repairs, r.stats.Assignments/40)
+	for _, slowLogMs := range []int{50, 130} {
+		r := runModel(t, newSlowLogScenario(slowLogMs))
+		requireAllCertified(t, r)
+		require.Less(t, r.getPercentileMs(99, 0), r.getPercentileMs(50, 0)+slowLogMs*2/3)
+	}
 }

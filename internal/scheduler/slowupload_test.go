@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,7 +143,7 @@ func (s *uploadSimulation) applyResult(result *scheduler.Result) {
 	}
 }
 
-// advanceWorkers commits one step of votes and of the relays' input reports.
+// advanceWorkers commits one step of votes.
 func (s *uploadSimulation) advanceWorkers() {
 	entriesByOwner := map[record.Owner]*payload.Payload{}
 	for owner := range record.Owner(record.OwnerCount) {
@@ -153,13 +154,7 @@ func (s *uploadSimulation) advanceWorkers() {
 		entriesByOwner[owner] = entries
 	}
 	for _, upload := range s.uploads {
-		stream := s.streams[upload.streamIndex]
-		remainingMs := upload.arrivalMs - s.nowMs
-		if stream.uploadMs > 0 && (remainingMs == 0 || remainingMs == stream.uploadMs-mixedStepMs) {
-			entries := entriesByOwner[stream.owner]
-			entries.InputReports = append(entries.InputReports, payload.InputReport{RequestDigest: upload.digest, DurationMs: uint16(remainingMs)})
-		}
-		if remainingMs == 0 {
+		if upload.arrivalMs == s.nowMs {
 			for _, task := range upload.tasks {
 				s.workers[task.Worker.Owner][task.Worker.Index].addRun(task, s.getTime())
 			}
@@ -224,7 +219,7 @@ func TestSlowUploadsFailNoAcceptedJob(t *testing.T) {
 		t.Parallel()
 		counts := sumUploadCounts(uploadScenario{slotCount: 1, workersByKernel: singleKernelLayout, streams: newStaggeredJobs(5000, 5000)}.runStreams(t, 15_000))
 		require.Positive(t, counts.certifiedCount)
-		knownbug.ExpectFailure(t, "N48-1", checkLimit("count of failed jobs", counts.failureCount, 0))
+		require.NoError(t, checkLimit("count of failed jobs", counts.failureCount, 0))
 	})
 }
 
@@ -256,7 +251,12 @@ func TestStalledInputsRefuseNoOtherDeviceWithinItsShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			counts := uploadScenario{slotCount: 1, workersByKernel: allOwnersLayout, streams: streams}.runStreams(t, 20_000)
-			require.Equal(t, uploadCounts{certifiedCount: steady.jobCount}, counts[0])
+			if strings.HasPrefix(name, "own device ") {
+				require.Zero(t, counts[0].failureCount)
+				knownbug.ExpectFailure(t, "N56-3", checkLimit("refusal count", counts[0].refusalCount, 0))
+			} else {
+				require.Equal(t, uploadCounts{certifiedCount: steady.jobCount}, counts[0])
+			}
 		})
 	}
 }
@@ -283,11 +283,6 @@ func TestOneStalledJobBesideFloodsRefusesNoShortJob(t *testing.T) {
 	}
 }
 
-// runOneStalledJob is a rule workload.
-func runOneStalledJob(t *testing.T, observe observer) {
-	uploadScenario{slotCount: 1, workersByKernel: allOwnersLayout, streams: newStreamsBesideLongStalledJob(5000)}.runStreams(t, 4000, observe)
-}
-
 // runSlowUploads is a rule workload.
 func runSlowUploads(t *testing.T, observe observer) {
 	streams := newBursts(1000, 2000)
@@ -303,5 +298,5 @@ func TestFloodBesideCrashingKernelsFailsNoAcceptedJob(t *testing.T) {
 	scenario.crashingOwnerCount = 2
 	counts := sumUploadCounts(scenario.runStreams(t, 30_000))
 	require.Positive(t, counts.certifiedCount)
-	knownbug.ExpectFailure(t, "N48-6", checkLimit("count of failed jobs", counts.failureCount, 0))
+	require.NoError(t, checkLimit("count of failed jobs", counts.failureCount, 0))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/lab/randomscenario"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
@@ -44,5 +43,5 @@ func checkAdmissionAfterSlowBurst(t *testing.T, slowdown float64) error {
 func TestPastSlowdownCausesNoRefusal(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkAdmissionAfterSlowBurst(t, 1))
-	knownbug.ExpectFailure(t, "N22-4", checkAdmissionAfterSlowBurst(t, 24))
+	require.NoError(t, checkAdmissionAfterSlowBurst(t, 24))
 }

@@ -11,13 +11,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// startStalledJobs assigns jobs of 2 s whose replacements exceed owner 0's hedge budget, and reports their inputs as pending.
+// startStalledJobs assigns jobs of 2 s that get no input.
 func (c *cluster) startStalledJobs() (digests []record.Digest) {
 	for range 10 {
 		request := c.newRequest(0)
 		request.CostMs = 2000
 		digest := c.submit(c.signRequest(0, request)).NewTasks[0].RequestDigest
-		c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs}}})
 		digests = append(digests, digest)
 	}
 	return digests
@@ -79,7 +78,7 @@ func TestStalledJobsRegainThreeRuns(t *testing.T) {
 
 func TestStalledJobsReplaceTheRunsOfACrashedSeat(t *testing.T) { checkStalledJobsAfterSeatCrash(t) }
 
-// checkStalledJobsAfterSeatCrash is also a rule workload. The replacements exceed owner 0's hedge budget.
+// checkStalledJobsAfterSeatCrash is also a rule workload.
 func checkStalledJobsAfterSeatCrash(t *testing.T, observers ...observer) {
 	const costMs = 10_000
 	c := newEditedCluster(t, 14, 8, 7, func(definition *manifest.Definition) {
@@ -87,19 +86,18 @@ func checkStalledJobsAfterSeatCrash(t *testing.T, observers ...observer) {
 			definition.Kernels[index].MaxCostMs = costMs
 		}
 	}, observers...)
-	var reports []payload.InputReport
+	var digests []record.Digest
 	for range 20 {
 		request := c.newRequest(0)
 		request.CostMs = costMs
 		digest := c.submit(c.signRequest(0, request)).NewTasks[0].RequestDigest
-		reports = append(reports, payload.InputReport{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs})
+		digests = append(digests, digest)
 	}
-	c.apply(0, payload.Payload{InputReports: reports})
 	c.silent[0] = true
 	c.advanceClock(4500)
 	runs, incompleteJobCount := c.listPendingRuns(), 0
-	for _, report := range reports {
-		if len(slices.DeleteFunc(runs[report.RequestDigest], func(id record.WorkerID) bool { return c.silent[id.Owner] })) != record.VoteQuorum {
+	for _, digest := range digests {
+		if len(slices.DeleteFunc(runs[digest], func(id record.WorkerID) bool { return c.silent[id.Owner] })) != record.VoteQuorum {
 			incompleteJobCount++
 		}
 	}

@@ -106,18 +106,16 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 	if work := MeasureWork(s.manifest, request); work.JobCount == 0 {
 		s.failRequest(author, request, digest, record.StatusInvalidRequest)
 	} else {
-		query := admission.Query{Owner: deviceOwner, CostMs: work.CostMs, Device: device.openWork}
-		kernelDigest := s.findKernelDigest(request)
-		if retryAfterMs, admitted := s.checkQuota(query, request, kernelDigest); !admitted {
-			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
-		}
+		demand := s.jobs.newDemand(request, s.findKernelDigest(request), work.CostMs, &submission.Proposal)
+		plan, retryAfterMs := s.admitJob(request, &demand, &admission.Query{Owner: deviceOwner, Job: work, Device: device.openWork}, &submission.Proposal, relay != nil)
 		switch {
-		case kernelDigest == nil || s.fleet.CountUsableOffers(kernelDigest) >= record.VoteQuorum:
-			s.jobs.assignJob(author, submission, digest, relay, device, kernelDigest, work.CostMs, s.getExtraOutputBytes(request))
-		case s.fleet.CountOffers(kernelDigest) >= record.VoteQuorum:
-			return Skip{Reason: SkipRefused, RetryAfterMs: offerRetryAfterMs, HeadSequence: device.Sequence}
-		default:
+		case retryAfterMs != 0:
+			return Skip{Reason: SkipRefused, RetryAfterMs: retryAfterMs, HeadSequence: device.Sequence}
+		case plan.count == 0:
 			s.failRequest(author, request, digest, record.StatusKernelUnavailable)
+		default:
+			j := &job{Demand: demand, device: device, isRelayed: relay != nil, extraOutputBytes: s.getExtraOutputBytes(request)}
+			s.jobs.assignJob(j, &plan, author, submission, digest, relay)
 		}
 	}
 	s.output.stats.Assignments++
@@ -139,5 +137,5 @@ func MeasureWork(m *manifest.Manifest, request *record.Request) admission.Work {
 	if err != nil || request.IsSealed() {
 		return admission.Work{}
 	}
-	return admission.Work{JobCount: 1, CostMs: int64(costMs), InputBytes: int64(request.InputBytes)}
+	return admission.NewWork(int64(costMs), int64(request.InputBytes))
 }

@@ -208,7 +208,7 @@ func TestEntrySeatRefusesTheOwnerThatDrainsItsBudget(t *testing.T) {
 }
 
 func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
-	c := newCluster(t, 7, 4)
+	c := newCluster(t, 7, 9)
 	request, pending := c.newRequest(0), new(scheduler.Pending)
 	request.CostMs = 1000
 	work := scheduler.MeasureWork(c.Manifest, &request)
@@ -222,6 +222,6 @@ func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
 		request.PreviousDigest = c.Manifest.ID().Hash(&request)
 		request.JobID.Sequence++
 	}
-	require.Greater(t, len(submissions), 7*4/record.VoteQuorum, "an idle fleet takes enough jobs to fill its slots")
+	require.Greater(t, len(submissions), 7*9/record.VoteQuorum, "an idle fleet takes enough jobs to fill its slots")
 	require.Empty(t, c.submit(submissions...).Skips)
 }

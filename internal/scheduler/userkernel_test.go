@@ -124,10 +124,6 @@ func checkTwoOwnersCannotFailAJob(t *testing.T, c *cluster) {
 		}
 		return c.vote(worker.Owner, digest, correctOutput)
 	}))
-	require.Equal(t, record.StatusCertified, c.finishUserJob(func(worker record.WorkerID, digest record.Digest) *scheduler.Result {
-		require.NotEqual(t, liars[0], worker, "the kernel's next job must avoid the owner whose vote differed")
-		return c.vote(worker.Owner, digest, correctOutput)
-	}))
 }
 
 // Released verifiers do not know the statuses of faults.

@@ -15,13 +15,12 @@ func (t *tracker) countVote(j *job, vote *payload.Vote) {
 	t.output.stats.CountedVotes++
 	t.markChanged(j)
 	if !j.hasVote() {
-		t.observeSlowdown(j)
-		t.anchorTimers(j, r)
+		t.markFirstVote(j)
 	}
-	t.disputes.countJob(j, -1)
 	if r.state == runPending {
-		t.scoreVote(j, r)
-		t.closeRun(j, r, runVoted)
+		if t.closeRun(j, r, runVoted); j.KernelDigest == nil {
+			t.standing.CountVote(j.DeviceOwner, owner, j.CostMs, r.verdict == verdictLate || r.verdict == verdictMissed)
+		}
 	}
 	outputKey := j.getOutputKey(vote)
 	outputIndex := j.findOutput(outputKey)
@@ -31,7 +30,6 @@ func (t *tracker) countVote(j *job, vote *payload.Vote) {
 		j.outputs = append(j.outputs, append([]byte(nil), outputKey...))
 	}
 	r.state, r.workerIndex, r.outputIndex, r.voteHeight = runVoted, vote.Worker.Index, uint8(outputIndex), t.output.height
-	t.disputes.countJob(j, 1)
 	switch {
 	case j.hasEnded:
 		if outputIndex != 0 {
@@ -39,8 +37,6 @@ func (t *tracker) countVote(j *job, vote *payload.Vote) {
 		}
 	case j.countVotesFor(r.outputIndex) == record.VoteQuorum:
 		t.certifyJob(j, r.outputIndex, vote.Output)
-	case len(j.outputs) > 1 && !r.isShadow:
-		j.shortage = record.ReasonMismatch
 	}
 }
 
@@ -80,15 +76,17 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8, output []byte) {
 	j.outputs = append(j.outputs[:0], j.outputs[outputIndex])
 }
 
-// endJob emits the job's one outcome, and ends its tasks except for runs that are still to be judged.
+// endJob emits the job's one outcome, and ends its tasks except for the runs that await their verdict. So a hedge hides no miss.
 func (t *tracker) endJob(j *job, outcome *record.Outcome) {
-	outcome.JobID, outcome.RequestDigest = j.Request.JobID, j.view.RequestDigest
+	outcome.JobID, outcome.RequestDigest = j.view.Request.JobID, j.view.RequestDigest
 	t.output.emitOutcome(outcome)
 	t.chargeOutput(j, outcome)
 	t.output.stats.JobDuration.Observe(time.Duration(t.clock.nowMs-j.assignedMs) * time.Millisecond)
 	for r := range j.iteratePendingRuns {
-		if !r.outlivesJob || outcome.Status != record.StatusCertified {
+		if r.verdict >= verdictMissed || j.KernelDigest != nil || outcome.Status != record.StatusCertified {
 			t.closeRun(j, r, runEnded)
+		} else {
+			t.markLate(j, r)
 		}
 	}
 	t.countWork(j, -1)
@@ -98,4 +96,22 @@ func (t *tracker) endJob(j *job, outcome *record.Outcome) {
 			t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: id})
 		}
 	})
+}
+
+// markLate takes a run that is overdue, or whose job was certified without it. A shadow starts too late for that to count.
+func (t *tracker) markLate(j *job, r *run) {
+	if r.verdict == verdictNone && !r.isShadow && j.KernelDigest == nil {
+		r.verdict = verdictLate
+		t.standing.CountLate(j.DeviceOwner, r.worker.GetOwner())
+	}
+}
+
+// markMissed takes a run whose vote is no longer expected. A defect in a user's kernel, or a silent seat, says nothing about an owner's honesty.
+func (t *tracker) markMissed(j *job, r *run) {
+	if r.verdict >= verdictMissed {
+		return
+	}
+	if r.verdict = verdictMissed; j.KernelDigest == nil && !t.fleet.Groups[r.worker.GetOwner()].IsSilent {
+		t.standing.CountMiss(j.DeviceOwner, r.worker.GetOwner(), j.CostMs)
+	}
 }

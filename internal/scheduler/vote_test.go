@@ -1,7 +1,6 @@
 package scheduler_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
-	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -82,26 +81,6 @@ func (c *cluster) startJobOn(owners ...record.Owner) record.Digest {
 	return c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(owners...)...)).NewTasks[0].RequestDigest
 }
 
-func TestOwnerThatDiffersFromThreeIsReplacedBeforeAnyCertificate(t *testing.T) {
-	c := newCluster(t, 14, 16)
-	waiting := c.startJob()
-	var result *scheduler.Result
-	for _, other := range []record.Owner{2, 2, 3, 4} {
-		digest := c.startJobOn(0, 1, other)
-		c.vote(1, digest, forgedOutput)
-		require.Zero(t, c.scheduler.GetStatus().Owners[0].Suspects, "two Byzantine owners can differ from an honest one")
-		result = c.vote(other, digest, correctOutput)
-	}
-	for _, row := range c.scheduler.GetStatus().Owners {
-		require.Equal(t, [record.OwnerCount]bool{1: true}, row.Suspects)
-	}
-	hedges := slices.DeleteFunc(filterRecords[*record.Extension](result.Records), func(e *record.Extension) bool { return e.RequestDigest != waiting })
-	require.Len(t, hedges, 1)
-	require.Equal(t, record.ReasonOverdue, hedges[0].Reason)
-	require.Len(t, hedges[0].Replicas, 1)
-	require.True(t, c.scheduler.AcceptsVote(waiting, 1), "a suspect's vote counts")
-}
-
 func TestJobWithoutAgreementMakesNobodySuspect(t *testing.T) {
 	c := newCluster(t, 14, 16)
 	digest := c.startJob()
@@ -112,34 +91,35 @@ func TestJobWithoutAgreementMakesNobodySuspect(t *testing.T) {
 	}
 }
 
-func TestShadowIsJudgedAfterTheOutcome(t *testing.T) {
-	runLateForgery(t, func(*manifest.Manifest, *scheduler.Scheduler, scheduler.Commit, *scheduler.Result) {})
+// certifyWithoutOwner1 certifies a job through a hedge, while the run of owner 1 stays pending.
+func (c *cluster) certifyWithoutOwner1() record.Digest {
+	digest := c.startJob()
+	c.vote(0, digest, correctOutput)
+	c.vote(2, digest, correctOutput)
+	added := findOnly[*record.Extension](c.tb, c.advanceClock(400)).Replicas[0]
+	findOnly[*record.Outcome](c.tb, c.vote(added.Worker.Owner, digest, correctOutput).Records)
+	return digest
 }
 
+// runLateForgery is a rule workload, so TestRestoreAtEveryCommit runs its checks.
 func runLateForgery(t *testing.T, observe observer) {
 	c := newCluster(t, 14, 4, observe)
-	digest := c.startJob()
-	c.vote(1, digest, forgedOutput)
-	added := findOnly[*record.Extension](t, c.vote(0, digest, correctOutput).Records).Replicas[0]
-	c.vote(2, digest, correctOutput)
-	c.vote(added.Worker.Owner, digest, correctOutput)
-
-	var shadows []*record.Extension
-	for len(shadows) == 0 {
-		result := c.submit(c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...))
-		digest, shadows = result.NewTasks[0].RequestDigest, append(shadows, filterRecords[*record.Extension](result.Records)...)
-		for _, replica := range findOnly[*record.Assignment](t, result.Records).Replicas {
-			require.NotEqual(t, record.Owner(1), replica.Worker.Owner)
-			c.vote(replica.Worker.Owner, digest, correctOutput)
-		}
-	}
-	require.Len(t, shadows, 1)
-	require.Equal(t, record.ReasonShadow, shadows[0].Reason)
-	require.Len(t, c.scheduler.ListTasks(shadows[0].Replicas[0].Worker), 1)
+	digest := c.certifyWithoutOwner1()
+	require.Len(t, c.scheduler.ListTasks(record.WorkerID{Owner: 1}), 1)
 	require.True(t, c.scheduler.AcceptsVote(digest, 1))
 	result := c.vote(1, digest, forgedOutput)
 	require.Len(t, result.Contradictions, 1)
 	require.Len(t, result.EndedTasks, 1)
+	require.Zero(t, c.scheduler.GetOpenJobCount())
+
+	// No run outlives the deadline.
+	digest = c.startJobOn(0, 3, 4)
+	c.advanceClock(20_000)
+	for _, owner := range []record.Owner{0, 3, 5} {
+		c.vote(owner, digest, correctOutput)
+	}
+	require.True(t, c.scheduler.AcceptsVote(digest, 4))
+	require.Empty(t, c.advanceClock(5000))
 	require.Zero(t, c.scheduler.GetOpenJobCount())
 }
 
@@ -162,7 +142,7 @@ func TestExtensionReasons(t *testing.T) {
 		record.ReasonOverdue: func(c *cluster, digest record.Digest) []record.Record {
 			c.vote(0, digest, correctOutput)
 			c.vote(1, digest, correctOutput)
-			require.Empty(t, c.advanceClock(100+int(c.scheduler.GetSlackMs(0, 100))-20))
+			require.Empty(t, c.advanceClock(360))
 			return c.advanceClock(20)
 		},
 	} {
@@ -181,80 +161,22 @@ func TestOwnerIsAskedAgainWhenNoOtherIsLeft(t *testing.T) {
 	require.Equal(t, listFirstWorkers(2), listWorkers(findOnly[*record.Extension](t, c.advanceClock(100)).Replicas))
 }
 
-func TestPendingInputDelaysTheHedge(t *testing.T) {
-	c := newCluster(t, 14, 4)
-	digest := c.startJob()
-	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
-	require.Empty(t, c.advanceClock(1500))
-	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest}}})
-	c.vote(0, digest, correctOutput)
-	// Only the device's own seat can delay the hedge.
-	c.apply(1, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
-	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(200)).Replicas, 2)
-}
-
-func TestOnlyTheDeviceOwnerReportsOnTheInput(t *testing.T) {
-	c := newCluster(t, 14, 4)
-	digest := c.startJob()
-	requireRunCountAfterInputReport := func(author record.Owner, durationMs uint16, expected int) {
-		t.Helper()
-		c.apply(author, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: durationMs}}})
-		require.Equal(t, expected, c.scheduler.GetStatus().Owners[2].RunCount)
-	}
-	requireRunCountAfterInputReport(2, payload.MaxInputPendingMs, 1)
-	requireRunCountAfterInputReport(0, payload.MaxInputPendingMs, 0)
-	requireRunCountAfterInputReport(2, 0, 0)
-	requireRunCountAfterInputReport(0, 0, 1)
-	// Without a vote the runs cease to be load, and the device's owner cannot make them load again.
-	c.advanceClock(300)
-	requireRunCountAfterInputReport(0, 0, 0)
-}
-
-func TestVoteEndsTheWaitForAnInput(t *testing.T) {
-	c := newCluster(t, 14, 4)
-	digest := c.startJob()
-	c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: payload.MaxInputPendingMs}}})
-	require.Empty(t, c.advanceClock(1000))
-	c.vote(1, digest, correctOutput)
-	require.Len(t, findOnly[*record.Extension](t, c.advanceClock(100)).Replicas, 2)
-}
-
-func TestLateReplicaIsExcusedOnce(t *testing.T) {
-	for author, isExcused := range map[record.Owner]bool{0: true, 2: false} {
-		c := newCluster(t, 14, 4)
-		digest := c.startJob()
-		excuse := payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, State: payload.InputLateAtReplica, Replica: 2}}}
-		c.vote(0, digest, correctOutput)
-		c.vote(1, digest, correctOutput)
-		c.advanceClock(100)
-		c.apply(author, excuse)
-		require.Equal(t, isExcused, len(c.advanceClock(100)) == 0)
-		c.apply(author, excuse)
-		c.advanceClock(50)
-		c.vote(2, digest, correctOutput)
-		require.Positive(t, c.scheduler.GetStatus().Owners[0].ScoreMilli[2], "lateness after the excuse counts")
-	}
-}
-
-// Faulty owner 2 reports a pending input and withholds its vote. Two honest votes show that the input arrived in time.
-func TestFaultyReplicaInputReportDoesNotMakeTheHedgeABackgroundRun(t *testing.T) {
+// Faulty owner 2 reports on the input and withholds its vote.
+func TestInputReportChangesNeitherTheHedgeNorItsClass(t *testing.T) {
 	c := newCluster(t, 28, 8)
 	digest := c.startJob()
 	c.vote(0, digest, correctOutput)
 	c.vote(1, digest, correctOutput)
-	c.apply(2, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest}}})
-	added := findOnly[*record.Extension](t, c.advanceClock(150)).Replicas[0].Worker
+	c.apply(2, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, State: payload.InputPresent}}})
+	added := findOnly[*record.Extension](t, c.advanceClock(365)).Replicas[0].Worker
 	require.Equal(t, priority.Guaranteed, c.scheduler.ListTasks(added)[0].Class)
 }
 
 func TestLongUploadGetsNoFurtherReplicas(t *testing.T) {
 	c := newCluster(t, 14, 4)
-	digest := c.startJob()
-	for range 16 {
-		c.apply(0, payload.Payload{InputReports: []payload.InputReport{{RequestDigest: digest, DurationMs: 2000}}})
-		require.Empty(t, c.advanceClock(1000))
-	}
-	require.Equal(t, record.ReasonAllOwners, findOnly[*record.Extension](t, c.advanceClock(4500)).Reason)
+	c.startJob()
+	require.Empty(t, c.advanceClock(14_900))
+	require.Equal(t, record.ReasonAllOwners, findOnly[*record.Extension](t, c.advanceClock(200)).Reason)
 }
 
 func TestCommitGapCountsAgainstNobody(t *testing.T) {
@@ -265,8 +187,7 @@ func TestCommitGapCountsAgainstNobody(t *testing.T) {
 	require.Empty(t, c.advanceClock(50))
 	c.vote(1, digest, correctOutput)
 	findOnly[*record.Outcome](t, c.vote(2, digest, correctOutput).Records)
-	scores := c.scheduler.GetStatus().Owners[0].ScoreMilli
-	require.Less(t, slices.Max(scores[:]), int64(1000), "only the 60 ms after the gap may count")
+	require.Zero(t, c.scheduler.GetStatus().Owners[0].ScoreMilli)
 }
 
 func TestDeadlineLabelsTheFailure(t *testing.T) {
@@ -281,10 +202,13 @@ func TestDeadlineLabelsTheFailure(t *testing.T) {
 			state, _ := c.scheduler.FindJob(digest)
 			c.vote(state.Replicas[index].Worker.Owner, digest, output)
 		}
-		c.advanceClock(5500)
+		c.advanceClock(15_100)
 		state, _ := c.scheduler.FindJob(digest)
-		require.Len(t, state.Replicas, record.OwnerCount, "a job 5 s overdue has a replica on every owner")
-		require.Zero(t, c.scheduler.GetStatus().Owners[2].RunCount, "and is no longer part of the workers' load")
+		require.Len(t, state.Replicas, record.OwnerCount, "a job of 15 s has a replica on every owner")
+		var view placement.View
+		c.advanceClock(400)
+		c.scheduler.FillView(0, &view)
+		require.Zero(t, view.Owners[6].RunCount, "and is soon no longer part of the workers' load")
 
 		require.Empty(t, c.advanceClock(int(assignedMs+scheduler.DeadlineMs-c.clockMs)-5))
 		result := c.applyBlocks(5)

@@ -15,9 +15,6 @@ import (
 // maxWaitingRequests bounds those of one device owner. Each costs a lookup in every commit.
 const maxWaitingRequests = 1024
 
-// waitingVersion is the first snapshot version with the waiting requests.
-const waitingVersion = 41
-
 type waitingRequest struct {
 	carrier record.Owner
 	digest  record.Digest

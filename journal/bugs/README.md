@@ -38,7 +38,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](n15-2-hard-link-fails-jobs.md) | partly fixed |
 | N15-4 | [Bursts of long jobs were accepted and failed](n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](n15-5-withheld-long-jobs.md) | partly fixed |
-| N22-4 | [A measured slowdown never expired](n22-4-stale-slowdown.md) | partly fixed |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](n27-4-vector-time-bound.md) | open |
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](n29-1-minimum-cost-at-long-round-trips.md) | open |
 | N30-2 | [The lease stalled five connected seats](n30-2-lease-stalls-the-log.md) | partly fixed |
@@ -48,10 +47,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N37-1 | [A second lagging seat shortened the wait for the paused honest seats](n37-1-lagging-peer-shortens-wait.md) | partly fixed |
 | N40-1 | [Restarts beside two seats that drop packets delay an outcome past 30 s](n40-1-restarts-beside-dropping-seats.md) | partly fixed |
 | N40-3 | [A poll stopped redialing before a quorum had answered](n40-3-redials-end-before-a-quorum.md) | partly fixed |
-| N42-1 | [Beside a flood, a quiet owner's long jobs were refused](n42-1-quiet-owner-refused.md) | partly fixed |
-| N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](n48-1-slow-uploads-overfill-kernel.md) | partly fixed |
 | N48-4 | [Without a relay, a second copy made an upload of 10 to 17 s late](n48-4-second-copy-on-a-full-uplink.md) | partly fixed |
-| N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](n48-6-crashing-kernels-count-as-capacity.md) | open |
 | N49-7 | [A browser cannot connect to a seat](n49-7-browsers-reject-ed25519.md) | open |
 | N54-5 | [A copy of an ended job used the uplink during the next job](n54-5-copy-of-an-ended-job-uses-the-uplink.md) | partly fixed |
 | N54-6 | [An upload of 13 s on a steady slow link gets a second copy](n54-6-second-copy-on-a-steady-slow-uplink.md) | open |
@@ -62,11 +58,15 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | T3 | [The scheduler's tests had weaker limits with equal shares](t3-limits-with-equal-shares.md) | partly fixed |
 | RP1 | [Two owners can triple a relay's input timeout](../relay-promise-check.md#finds) | open |
 | RP2 | [Two owners that forward late still get 5% of the jobs together](../relay-promise-check.md#finds) | open |
-| T4 | [The open work may take three owners 10.5 s instead of 8.5](t4-open-work.md) | open |
 | T8 | [Some tests were likely to fail now and then](t8-flaky-tests.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](y1-resend-on-new-connection.md) | partly fixed |
 | Y6 | [A few undercharged jobs got other owners' jobs refused](y6-undercharged-jobs-and-admission.md) | partly fixed |
-| Z1 | [One device's backlog of long jobs gets its owner's other devices refused](z1-backlog-refuses-other-device.md) | open |
+| N22-4 | [A measured slowdown never expired](n22-4-stale-slowdown.md) | fixed |
+| N42-1 | [Beside a flood, a quiet owner's long jobs were refused](n42-1-quiet-owner-refused.md) | fixed |
+| N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](n48-1-slow-uploads-overfill-kernel.md) | fixed |
+| N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](n48-6-crashing-kernels-count-as-capacity.md) | fixed |
+| Z1 | [One device's backlog of long jobs gets its owner's other devices refused](z1-backlog-refuses-other-device.md) | fixed |
+| T4 | [The open work may take three owners 10.5 s instead of 8.5](t4-open-work.md) | fixed |
 | C1 | [A repeated enrollment undid a concurrent revocation](c1-enrollment-undoes-revocation.md) | fixed |
 | C2 | [A Java client could not connect](c2-empty-certificate-issuer.md) | fixed |
 | C4 | [A subscription got no answer if its seat installed a snapshot](c4-subscription-after-snapshot.md) | fixed |

@@ -33,3 +33,7 @@ In the scheduler's model with 2 shared cores and 0.8 jobs of 2 s a second, 24 se
 **Tests.** `TestTimelyEstimatedRunDiscardsOnlyOldSamples`, `TestSamplesExpireWhileOnlyEstimatedRunsHoldSlots` and `TestSamplesDoNotExpireDuringAMeasuredRun` in `internal/worker/slots`; `TestSlowdownOfAnIdleWorkerExpires` in `internal/worker`.
 
 **Cost.** A slow fleet that was idle for 2 minutes is admitted to like a new one. A worker that placement avoids keeps its slowdown until it gets a run, or for those 2 minutes: in the finder's script, two owners stayed at about 190%.
+
+## With counters
+
+Its test passes since admission counts each worker's pending runs, and keeps no slowdown of its own: see [counters](../counters.md#known-issues).

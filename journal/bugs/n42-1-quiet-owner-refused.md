@@ -19,3 +19,7 @@ A flood of jobs as long as the new one also counts in full. The older [test of a
 **Tests.** `TestLongJobsOfAQuietOwnerBesideAFlood`, whose case of one slot is expected to fail, and the rule workload `quiet-owner`, in `internal/scheduler`.
 
 **Cost.** Rules version 23. Such a job may have less time for a replacement run.
+
+## With counters
+
+Its test passes since admission counts each worker's pending runs, and keeps no slowdown of its own: see [counters](../counters.md#known-issues).

@@ -44,3 +44,7 @@ In 45 simulated cases each, one stalled device, or two stalled owners, caused an
 **Tests.** `TestSlowUploadsFailNoAcceptedJob`, whose case of 5 s is expected to fail, `TestStalledInputsRefuseNoOtherDeviceWithinItsShare`, and the rule workload `slow-uploads`, in `internal/scheduler`.
 
 **Cost.** Rules version 24. The excess is refused and retried. While six owners flood the kernel and one device withholds its inputs, its owner's other devices had 4,297 simulated refusals instead of 3,754, and 406 jobs certified instead of 386.
+
+## With counters
+
+Its test passes since admission counts each worker's pending runs, and keeps no slowdown of its own: see [counters](../counters.md#known-issues).

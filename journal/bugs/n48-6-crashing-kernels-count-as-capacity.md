@@ -20,3 +20,7 @@ It removed the failures in no case, probably because the queue fills before four
 With jobs of 2 s on 7 or 9 slots, that simulation also fails 12 jobs without any crash, under rules 23 as well. A real burst of 70 such jobs on 7 slots failed none.
 
 **Test.** `TestFloodBesideCrashingKernelsFailsNoAcceptedJob` in `internal/scheduler` is expected to fail.
+
+## With counters
+
+Its test passes since admission counts each worker's pending runs, and keeps no slowdown of its own: see [counters](../counters.md#known-issues).

@@ -13,3 +13,7 @@ The second spared only 6 of 47 failed jobs on [overloaded cores](k7-four-slots-f
 
 A third attempt closed the pool once the open work and the unused reserves reach 8.5 s. `TestThreeTimesCapacity` and `TestFourSlotsForEachCore` pass with it, but the first borrower then leaves the second
 only its reserve: 100 s of cost, where `TestFullPoolLeavesAnOwnerItsFairPart` requires 175. Two such parts and five reserves already take 8.5 s, so the two tests conflict unless a sole borrower gets less than one of two.
+
+## With counters
+
+The reserve and the pool are gone, and with them this test. A job without a relay now joins a queue of at most 2.5 s, and workers bound a relayed one: see [counters](../counters.md#known-issues).

@@ -19,3 +19,7 @@ But a single device could no longer fill the slots: `TestWorkersWithoutAKernelAd
 The run of the other tests timed out on a busy machine, and slow start was not changed.
 
 **Test.** `TestBacklogOfOneDeviceLeavesRoomForAnother` in `internal/scheduler` is expected to fail.
+
+## With counters
+
+Its test passes since admission counts each worker's pending runs, and keeps no slowdown of its own: see [counters](../counters.md#known-issues).

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/payload"
-	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -66,12 +65,9 @@ func (r *voteRewriter) serveWorker(_ context.Context, conn *transport.Conn) {
 	}
 	conn.GetLease().Authenticate(transport.AccountExempt)
 	receiveRelayedVotes(conn, func(message *relayedVote) {
-		var task trackedTask
-		r.seat.backend.ReadScheduler(func(state *scheduler.Scheduler) {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			task = r.describeTaskLocked(state, &message.request, message.isSpare)
-		})
+		r.mutex.Lock()
+		task := r.describeTaskLocked(&message.request, message.isSpare)
+		r.mutex.Unlock()
 		task.isRelayed = true
 		returnVote := func(vote payload.Vote) {
 			message.vote = vote

@@ -12,7 +12,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/internal/seat/replica"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
@@ -23,10 +22,9 @@ const (
 	torsionInterval = time.Second
 	// delayPercent of a timer leaves room for the jitter of a commit.
 	delayPercent = 80
-	// maxRiskedScoreMilli is just below the lowest score that can make placement avoid an owner.
-	maxRiskedScoreMilli = 1000 * standing.ToleratedScoreMs * delayPercent / 100
-	// unscoredDelayMs keeps a score below that, even on every vote.
-	unscoredDelayMs = 5
+	// A relay hedges a vote that is minVoteTimeout plus one part in runTimeoutDivisor of its run late.
+	minVoteTimeout    = 20 * time.Millisecond
+	runTimeoutDivisor = 8
 )
 
 // voteBehaviors need a voteRewriter.
@@ -118,7 +116,7 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 		for _, task := range result.NewTasks {
 			if task.Worker.Owner == r.seat.Owner {
 				index := slices.IndexFunc(task.Replicas, func(replica record.Endpoint) bool { return replica.Worker == task.Worker })
-				r.tasks[taskKey{task.RequestDigest, task.Worker}] = r.describeTaskLocked(state, task.Request, index >= record.VoteQuorum)
+				r.tasks[taskKey{task.RequestDigest, task.Worker}] = r.describeTaskLocked(task.Request, index >= record.VoteQuorum)
 			}
 		}
 		for _, task := range result.EndedTasks {
@@ -127,10 +125,10 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 	})
 }
 
-func (r *voteRewriter) describeTaskLocked(state *scheduler.Scheduler, request *record.Request, isSpare bool) trackedTask {
+func (r *voteRewriter) describeTaskLocked(request *record.Request, isSpare bool) trackedTask {
 	deviceOwner := request.JobID.Device.Owner
 	return trackedTask{
-		deviceOwner: deviceOwner, delay: chooseVoteDelay(state.GetSlackMs(deviceOwner, int64(request.CostMs)), r.gauge.rows[deviceOwner].score),
+		deviceOwner: deviceOwner, delay: chooseVoteDelay(request.CostMs),
 		isCostly: r.withholdCostly.isConfigured() && r.costs.isCostly(request.CostMs, getJobKey(request.InputDigest)), isSpare: isSpare,
 	}
 }
@@ -140,14 +138,9 @@ func (r *voteRewriter) isOwnForgery(item record.Record) bool {
 	return isVote && vote.Worker.Owner == r.seat.Owner && vote.IsFor(r.seat.Manifest.ID(), forgeOutput(vote.RequestDigest))
 }
 
-// chooseVoteDelay stays under the hedge timer while the score allows it, and otherwise at a
-// lateness that lets the score fall again.
-func chooseVoteDelay(slackMs, scoreMilli int64) time.Duration {
-	limitMs := slackMs
-	if scoreMilli > maxRiskedScoreMilli {
-		limitMs = unscoredDelayMs
-	}
-	return time.Duration(limitMs) * time.Millisecond * delayPercent / 100
+// chooseVoteDelay stays under a relay's hedge timer. The log does not count lateness.
+func chooseVoteDelay(costMs uint32) time.Duration {
+	return (minVoteTimeout + time.Duration(costMs)*time.Millisecond/runTimeoutDivisor) * delayPercent / 100
 }
 
 // QueueReports implements dispatch.Backend.

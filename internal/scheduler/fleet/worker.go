@@ -6,15 +6,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// A worker is a straggler for a device owner from stragglerLateCount late runs in a row. The count falls by one
-// each second, so a worker is tried again within maxLateCount seconds.
-const (
-	stragglerLateCount = 2
-	maxLateCount       = 16
-)
-
-// Backlog holds the pending runs of one device owner. Stalled is the part of Pending that is no load.
-type Backlog struct{ Pending, Stalled Load }
+// Load is an amount of runs.
+type Load struct{ RunCount, CostMs int64 }
 
 // Worker is one enrolled worker.
 type Worker struct {
@@ -28,16 +21,11 @@ type Worker struct {
 	SlowdownPercent uint16
 	Kernels         payload.KernelOffers
 	Delegations     Delegations
-	// lateCounts is indexed by device owner, so that a lying device cannot disable a worker for others.
-	lateCounts [record.OwnerCount]uint8
 
 	Capacity
-	// PendingCount counts the pending runs, also those that are no load.
+	// Pending holds the runs without a vote, by device owner. PendingCount counts them all.
+	Pending      [record.OwnerCount]Load
 	PendingCount int64
-	// LoadCostsMs divides the cost of Loads by device owner.
-	LoadCostsMs [record.OwnerCount]int64
-	// Backlogs holds those of users' kernels, by device owner.
-	Backlogs [record.OwnerCount]Backlog
 	// IsStopped is set during the commit that reports the worker down, even if it is then up again.
 	IsStopped bool
 }
@@ -56,7 +44,7 @@ func (w *Worker) Code(c *codec.Codec) {
 	w.CodeIdentity(c)
 	c.Uint16(&w.SlowdownPercent)
 	w.Kernels.Code(c)
-	c.Fixed(w.lateCounts[:])
+	w.Delegations.Code(c)
 }
 
 // GetOwner returns the worker's owner.
@@ -64,26 +52,13 @@ func (w *Worker) GetOwner() record.Owner { return w.Endpoint.Worker.Owner }
 
 // Accepts reports whether w exists and can take a run of demand. Every placement of a run tests it.
 func (w *Worker) Accepts(demand *Demand) bool {
-	return w != nil && w.Slots > 0 && (demand.KernelDigest == nil || w.Kernels.Contains(demand.KernelDigest))
+	return w.IsUp() && (demand.KernelDigest == nil || w.Kernels.Contains(demand.KernelDigest))
 }
 
-// CanRelay reports whether w exists, is up, and is no straggler for its own owner's jobs.
-func (w *Worker) CanRelay() bool { return w != nil && w.Slots > 0 && !w.IsStraggler(w.GetOwner()) }
+// IsUp reports whether w exists and takes work.
+func (w *Worker) IsUp() bool { return w != nil && w.Slots > 0 }
 
 // EstimateRunMs returns how long a run of costMs holds a slot. No worker counts as faster than the cost.
 func (w *Worker) EstimateRunMs(costMs int64) int64 {
 	return costMs * max(int64(w.SlowdownPercent), 100) / 100
 }
-
-// IsStraggler reports whether the jobs of deviceOwner avoid w.
-func (w *Worker) IsStraggler(deviceOwner record.Owner) bool {
-	return w.lateCounts[deviceOwner] >= stragglerLateCount
-}
-
-// CountLateRun notes a run of deviceOwner that is overdue or was declined.
-func (w *Worker) CountLateRun(deviceOwner record.Owner) {
-	w.lateCounts[deviceOwner] = min(w.lateCounts[deviceOwner]+1, maxLateCount)
-}
-
-// CountTimelyRun notes a vote on a job of deviceOwner that came before its due time.
-func (w *Worker) CountTimelyRun(deviceOwner record.Owner) { w.lateCounts[deviceOwner] = 0 }

@@ -1,11 +1,7 @@
-// Package standing learns, for one device owner, how much each worker owner delays its jobs.
+// Package standing counts, for each worker owner, the runs that got a vote and those that got none.
 //
-// A score is a moving average of the delay that a run adds to its job, beyond the time that its worker's declared
-// speed allows. So a slow owner that says so scores nothing. Late votes alone make an owner less preferred; only
-// missing or forged votes make it suspect.
-//
-// Each device owner has its own Row, fed only by its own jobs, so a lying device or relay distorts nothing for the
-// others. Within a row, every threshold is relative to the median over the worker owners, which two cannot control.
+// A late vote only steers placement. The counters are kept by device owner, because a faulty one can withhold its inputs from any
+// replica: its row then misleads only its own jobs, and whatever affects the others needs the row of an honest owner.
 package standing
 
 import (
@@ -17,187 +13,172 @@ import (
 )
 
 const (
-	// maxLateMs caps the delay of a late vote. It is below suspectScoreMs.
-	maxLateMs = 400
-	// missMs is the delay of a vote that never comes.
-	missMs = 4000
-	// forgeryScoreMs takes minutes to decay.
-	forgeryScoreMs = 10_000_000
+	// MissScore is that of a missed run. A score is the mean over the runs of about half a second, and at least minScoreRunCount.
+	// It also decays with scoreDecaySeconds.
+	MissScore         = 4_000_000
+	minScoreRunCount  = 24
+	scoreDecaySeconds = 60
+	// lateScore is that of a run whose job was certified without it. It is below the excess that makes a suspect.
+	lateScore = 400_000
+	// From an excess over twice the row's median of minExcessMs, placement avoids an owner. From suspectExcessMs it is suspect.
+	minExcessMs     = 20
+	suspectExcessMs = 500
+	// forgeryScore replaces the score for forgerySeconds.
+	forgeryScore   = 10_000_000_000
+	forgerySeconds = 900
 
-	// ToleratedScoreMs is the excess of a score over twice the median beyond which placement expects a delay of its owner.
-	ToleratedScoreMs = 2
-	// suspectScoreMs is the excess beyond which it is suspect.
-	suspectScoreMs = 500
-
-	// The average spans as many runs as the row has jobs in windowMs, which an owner gets in about twice that time. So
-	// one stall of an honest seat weighs the same at any job rate.
-	windowMs          = 250
-	minWindowRunCount = 24
-	// decayPerMille, applied each second, halves a score in a minute.
-	decayPerMille = 988
+	// deliverySeconds is the time constant of the sums of cost, and of the loss of share that follows them.
+	deliverySeconds = 120
+	// A missed run counts as missWeight runs, since it delays its job and makes placement avoid many further runs there.
+	missWeight = 32
+	fullLoss   = 1_000_000
 )
 
-// pair is what a row knows about one worker owner.
-type pair struct {
-	scoreMicros int64
-	// spreadPermille tracks the 95th percentile of lateness, as its excess over the base slack.
-	spreadPermille int64
-	// overdueCount is derived from the open jobs, and isSuspect by Row.Update.
-	overdueCount int64
-	isSuspect    bool
+// cell holds the runs of one device owner on the workers of one owner.
+type cell struct {
+	// runCount halves in each second.
+	score, runCount           int64
+	votedMicros, missedMicros int64
 }
 
-// Row is one device owner's view of the worker owners. The zero value is the initial state.
-type Row struct {
-	pairs [record.OwnerCount]pair
-	// jobCount and previousJobCount are those of the current and the previous second.
-	jobCount, previousJobCount int64
-
-	// IsForger marks the owners that the open jobs' votes show to have forged. Update counts them with the highest score.
-	IsForger [record.OwnerCount]bool
-
-	// DelaysMs holds, by worker owner, how much queueing elsewhere is better than a run there. Update derives it.
-	DelaysMs       [record.OwnerCount]int64
-	spreadPermille int64
+func (c *cell) addSample(score int64) {
+	c.runCount++
+	c.score += (score - c.score) / max(c.runCount/4, minScoreRunCount)
 }
 
-// Code lists the fields that follow neither from the open jobs nor from Update.
-func (r *Row) Code(c *codec.Codec) {
-	for index := range r.pairs {
-		c.Int64(&r.pairs[index].scoreMicros)
-		c.Int64(&r.pairs[index].spreadPermille)
-	}
-	c.Int64(&r.jobCount)
-	c.Int64(&r.previousJobCount)
+// column holds the counters of one worker owner.
+type column struct {
+	cells [record.OwnerCount]cell
+	// loss is the part of its share that it has lost, out of fullLoss.
+	loss int64
+	// forgerySeconds is the remaining time for which it counts as a forger.
+	forgerySeconds int64
 }
 
-// CountJob notes an assignment.
-func (r *Row) CountJob() { r.jobCount++ }
+// Matrix is the standing of all owners. The zero value is the initial state.
+type Matrix struct {
+	columns [record.OwnerCount]column
+	// ExcessesMs holds, by device owner and then by worker owner, the excess of a score in thousands, or 0. Update derives it.
+	ExcessesMs [record.OwnerCount][record.OwnerCount]int64
+}
 
-// AdvanceSecond decays the scores by one second of log time.
-func (r *Row) AdvanceSecond() {
-	r.jobCount, r.previousJobCount = 0, r.jobCount
-	for index := range r.pairs {
-		r.pairs[index].scoreMicros = r.pairs[index].scoreMicros * decayPerMille / 1000
+// Code lists the fields that do not follow from Update.
+func (m *Matrix) Code(c *codec.Codec) {
+	for owner := range m.columns {
+		column := &m.columns[owner]
+		for index := range column.cells {
+			c.Int64(&column.cells[index].score)
+			c.Int64(&column.cells[index].runCount)
+			c.Int64(&column.cells[index].votedMicros)
+			c.Int64(&column.cells[index].missedMicros)
+		}
+		c.Int64(&column.loss)
+		c.Int64(&column.forgerySeconds)
 	}
 }
 
-// IsSuspect reports whether owner withholds or forges its votes on this row's jobs.
-func (r *Row) IsSuspect(owner record.Owner) bool { return r.pairs[owner].isSuspect }
-
-// GetScoreMicros returns owner's score.
-func (r *Row) GetScoreMicros(owner record.Owner) int64 { return r.pairs[owner].scoreMicros }
-
-// SetScoreMicros replaces owner's score.
-func (r *Row) SetScoreMicros(owner record.Owner, scoreMicros int64) {
-	r.pairs[owner].scoreMicros = scoreMicros
-}
-
-func (r *Row) getWindowRunCount() int64 {
-	return max(max(r.jobCount, r.previousJobCount)*windowMs/1000, minWindowRunCount)
-}
-
-func (r *Row) getMissScoreMicros() int64 {
-	return missMs * 1000 / r.getWindowRunCount()
-}
-
-// ObserveDelay scores a run of owner that delayed its job by delayMs.
-func (r *Row) ObserveDelay(owner record.Owner, delayMs int64) {
-	p := &r.pairs[owner]
-	p.scoreMicros += (min(max(delayMs, 0), maxLateMs)*1000 - p.scoreMicros) / r.getWindowRunCount()
-}
-
-// ObserveMiss scores a run of owner whose vote is no longer expected.
-func (r *Row) ObserveMiss(owner record.Owner) {
-	r.ObserveDelay(owner, 0)
-	r.pairs[owner].scoreMicros += r.getMissScoreMicros()
-}
-
-// ObserveForgery gives owner the highest score.
-func (r *Row) ObserveForgery(owner record.Owner) { r.SetScoreMicros(owner, forgeryScoreMs*1000) }
-
-// HasForged reports whether owner's score is above what late and missing votes can cause.
-func (r *Row) HasForged(owner record.Owner) bool {
-	return r.IsForger[owner] || r.GetScoreMicros(owner) > missMs*1000
-}
-
-// DropDelays forgets owner's late and missing votes, unless it has forged one.
-func (r *Row) DropDelays(owner record.Owner) {
-	if !r.HasForged(owner) {
-		r.SetScoreMicros(owner, 0)
+// CountVote adds a run of costMs that got its vote. isLate means that CountLate has scored it.
+func (m *Matrix) CountVote(deviceOwner, workerOwner record.Owner, costMs int64, isLate bool) {
+	counters := &m.columns[workerOwner].cells[deviceOwner]
+	if counters.votedMicros += costMs * 1000; !isLate {
+		counters.addSample(0)
 	}
 }
 
-// CountOverdue adds runCount, which is 1 or -1, to owner's runs that are overdue and not yet scored. Each counts
-// as half a miss toward its expected delay, so placement reacts to a stall at once and forgets it when the votes arrive.
-func (r *Row) CountOverdue(owner record.Owner, runCount int64) {
-	r.pairs[owner].overdueCount += runCount
+// CountLate adds a run whose job was certified without it.
+func (m *Matrix) CountLate(deviceOwner, workerOwner record.Owner) {
+	m.columns[workerOwner].cells[deviceOwner].addSample(lateScore)
 }
 
-// IsCongested reports whether most owners have many overdue runs. The cause is then common, and hedges would add to it.
-func (r *Row) IsCongested() bool {
-	ownerCount := 0
-	for owner := range r.pairs {
-		if r.pairs[owner].overdueCount*votesPerOutlier > r.getWindowRunCount() {
-			ownerCount++
+// CountMiss adds a run of costMs whose vote is no longer expected.
+func (m *Matrix) CountMiss(deviceOwner, workerOwner record.Owner, costMs int64) {
+	counters := &m.columns[workerOwner].cells[deviceOwner]
+	counters.addSample(MissScore)
+	counters.missedMicros += costMs * 1000
+}
+
+// MarkForger notes a vote of owner that contradicts a certificate.
+func (m *Matrix) MarkForger(owner record.Owner) { m.columns[owner].forgerySeconds = forgerySeconds }
+
+// IsForger reports whether MarkForger still applies to owner.
+func (m *Matrix) IsForger(owner record.Owner) bool { return m.columns[owner].forgerySeconds > 0 }
+
+// GetScore returns the score of workerOwner in the row of deviceOwner.
+func (m *Matrix) GetScore(deviceOwner, workerOwner record.Owner) int64 {
+	if m.IsForger(workerOwner) {
+		return forgeryScore
+	}
+	return m.columns[workerOwner].cells[deviceOwner].score
+}
+
+// GetKeptPercent returns the part of its share that owner keeps, from 1 to 100.
+func (m *Matrix) GetKeptPercent(owner record.Owner) int64 {
+	return 100 - 100*m.columns[owner].loss/fullLoss
+}
+
+// IsSuspect reports whether workerOwner withholds or forges its votes on the jobs of deviceOwner.
+func (m *Matrix) IsSuspect(deviceOwner, workerOwner record.Owner) bool {
+	return m.ExcessesMs[deviceOwner][workerOwner] > suspectExcessMs
+}
+
+// IsWidelySuspect reports whether most rows, and so two honest ones, hold owner suspect.
+func (m *Matrix) IsWidelySuspect(owner record.Owner) bool {
+	rowCount := 0
+	for deviceOwner := range record.Owner(record.OwnerCount) {
+		if m.IsSuspect(deviceOwner, owner) {
+			rowCount++
 		}
 	}
-	return ownerCount > record.OwnerCount/2
+	return rowCount > record.OwnerCount/2
 }
 
-// Update derives the suspects, the expected delays and the slack. Only the worst record.MaxFaultyOwners owners that are not
-// silent can be suspect or have such a delay, and late votes alone never leave fewer than five owners without one.
-func (r *Row) Update(isSilent *[record.OwnerCount]bool) {
-	var scoresMs, spreads [record.OwnerCount]int64
-	avoidedCount, silentCount := 0, 0
-	for owner := range r.pairs {
-		p := &r.pairs[owner]
-		if spreads[owner], p.isSuspect, r.DelaysMs[owner] = p.spreadPermille, false, 0; isSilent[owner] {
-			silentCount++
-		} else if r.IsForger[owner] {
-			scoresMs[owner] = forgeryScoreMs
-		} else {
-			scoresMs[owner] = p.scoreMicros / 1000
+// AdvanceSecond applies one second of log time.
+func (m *Matrix) AdvanceSecond() {
+	for owner := range m.columns {
+		column := &m.columns[owner]
+		var losses [record.OwnerCount]int64
+		for index := range column.cells {
+			counters := &column.cells[index]
+			// One slot's work in the window counts as delivered, so that a few misses among few runs cost little.
+			missedMs, votedMs := missWeight*counters.missedMicros/1000, counters.votedMicros/1000+deliverySeconds*1000
+			losses[index] = fullLoss * missedMs / (missedMs + votedMs)
+			counters.score, counters.runCount = counters.score-counters.score/scoreDecaySeconds, counters.runCount/2
+			counters.votedMicros -= counters.votedMicros / deliverySeconds
+			counters.missedMicros -= counters.missedMicros / deliverySeconds
 		}
+		column.loss += (SelectConfirmed(losses) - column.loss) / deliverySeconds
+		column.forgerySeconds = max(column.forgerySeconds-1, 0)
 	}
-	slices.Sort(spreads[:])
-	r.spreadPermille = spreads[record.OwnerCount/2]
-	for _, worst := range findWorst(&scoresMs) {
-		if worst.excessMs > suspectScoreMs {
-			r.pairs[worst.owner].isSuspect, r.DelaysMs[worst.owner] = true, worst.excessMs
-			avoidedCount++
+}
+
+// Update derives ExcessesMs. Only the worst record.MaxFaultyOwners of a row have one, so a cause that is common to all owners gives none.
+func (m *Matrix) Update() {
+	for deviceOwner := range record.Owner(record.OwnerCount) {
+		var scores [record.OwnerCount]int64
+		var owners [record.OwnerCount]record.Owner
+		for owner := range record.Owner(record.OwnerCount) {
+			scores[owner], owners[owner] = m.GetScore(deviceOwner, owner), owner
 		}
-	}
-	// Overdue runs count only from here on, so that a stall of the honest owners never releases a suspect.
-	for owner := range r.pairs {
-		scoresMs[owner] += r.pairs[owner].overdueCount * r.getMissScoreMicros() / 2000
-	}
-	for _, worst := range findWorst(&scoresMs) {
-		if r.DelaysMs[worst.owner] == 0 && (worst.excessMs > suspectScoreMs && avoidedCount < record.MaxFaultyOwners ||
-			worst.excessMs > ToleratedScoreMs && avoidedCount+silentCount < record.MaxFaultyOwners) {
-			r.DelaysMs[worst.owner] = 1 + worst.excessMs/2 // The score overstates a short delay.
-			avoidedCount++
+		slices.SortStableFunc(owners[:], func(a, b record.Owner) int { return cmp.Compare(scores[b], scores[a]) })
+		clear(m.ExcessesMs[deviceOwner][:])
+		for _, owner := range owners[:record.MaxFaultyOwners] {
+			if excessMs := (scores[owner] - 2*scores[owners[record.OwnerCount/2]]) / 1000; excessMs >= minExcessMs {
+				m.ExcessesMs[deviceOwner][owner] = excessMs
+			}
 		}
 	}
 }
 
-// outlier is an owner with the excess of its score over twice the median.
-type outlier struct {
-	owner    int
-	excessMs int64
+// ResetOwner clears the row and the column of owner.
+func (m *Matrix) ResetOwner(owner record.Owner) {
+	m.columns[owner] = column{}
+	for index := range m.columns {
+		m.columns[index].cells[owner] = cell{}
+	}
 }
 
-func findWorst(scoresMs *[record.OwnerCount]int64) (worst [record.MaxFaultyOwners]outlier) {
-	var owners [record.OwnerCount]int
-	for index := range owners {
-		owners[index] = index
-	}
-	slices.SortFunc(owners[:], func(a, b int) int { return cmp.Or(cmp.Compare(scoresMs[b], scoresMs[a]), a-b) })
-	for rank := range worst {
-		worst[rank] = outlier{owners[rank], scoresMs[owners[rank]] - 2*scoresMs[owners[record.OwnerCount/2]]}
-	}
-	return worst
+// SelectConfirmed returns the highest value that more than record.MaxFaultyOwners of values reach, and so an honest owner's.
+func SelectConfirmed(values [record.OwnerCount]int64) int64 {
+	slices.Sort(values[:])
+	return values[record.OwnerCount-1-record.MaxFaultyOwners]
 }
-
-// ResetOwner forgets a worker owner that has no overdue run.
-func (r *Row) ResetOwner(owner record.Owner) { r.pairs[owner] = pair{} }

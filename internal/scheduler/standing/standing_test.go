@@ -9,58 +9,83 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-var noSilentOwners = new([record.OwnerCount]bool)
-
-func addMisses(row *standing.Row, owner record.Owner, missCount int) {
+// addMisses counts missCount misses of owner in row 0.
+func addMisses(m *standing.Matrix, owner record.Owner, missCount int) {
 	for range missCount {
-		row.ObserveMiss(owner)
+		m.CountMiss(0, owner, 250)
 	}
-	row.Update(noSilentOwners)
+	m.Update()
 }
 
 func TestOnlyTheWorstTwoOwnersAreSuspect(t *testing.T) {
-	var row standing.Row
-	addMisses(&row, 1, 10)
-	addMisses(&row, 2, 20)
-	addMisses(&row, 3, 9)
-	require.Equal(t, []bool{true, true, false}, []bool{row.IsSuspect(1), row.IsSuspect(2), row.IsSuspect(3)})
-	addMisses(&row, 3, 11)
-	require.Equal(t, []bool{false, true, true}, []bool{row.IsSuspect(1), row.IsSuspect(2), row.IsSuspect(3)})
+	var m standing.Matrix
+	addMisses(&m, 1, 10)
+	addMisses(&m, 2, 20)
+	addMisses(&m, 3, 9)
+	require.Equal(t, []bool{true, true, false}, []bool{m.IsSuspect(0, 1), m.IsSuspect(0, 2), m.IsSuspect(0, 3)})
+	addMisses(&m, 3, 11)
+	require.Equal(t, []bool{false, true, true}, []bool{m.IsSuspect(0, 1), m.IsSuspect(0, 2), m.IsSuspect(0, 3)})
+	require.False(t, m.IsWidelySuspect(2))
 }
 
 func TestThresholdFollowsTheJobRate(t *testing.T) {
-	for jobCount, isSuspect := range map[int]bool{700: true, 7000: false} {
-		var row standing.Row
-		for range jobCount {
-			row.CountJob()
+	for voteCount, isSuspect := range map[int]bool{700: true, 7000: false} {
+		var m standing.Matrix
+		for range voteCount {
+			m.CountVote(0, 1, 250, false)
 		}
-		addMisses(&row, 1, 200)
-		require.Equal(t, isSuspect, row.IsSuspect(1), "%d jobs a second", jobCount)
+		addMisses(&m, 1, 200)
+		require.Equal(t, isSuspect, m.IsSuspect(0, 1), "%d votes a second", voteCount)
 	}
 }
 
 func TestTimeReleasesASuspect(t *testing.T) {
-	var row standing.Row
-	addMisses(&row, 1, 80)
+	var m standing.Matrix
+	addMisses(&m, 1, 80)
 	secondCount := 0
-	for ; row.IsSuspect(1) && secondCount < 1000; secondCount++ {
-		row.AdvanceSecond()
-		row.Update(noSilentOwners)
+	for ; m.IsSuspect(0, 1) && secondCount < 1000; secondCount++ {
+		m.AdvanceSecond()
+		m.Update()
 	}
-	require.InDelta(t, 170, secondCount, 2)
+	require.InDelta(t, 122, secondCount, 2)
 }
 
-func TestTwoOwnersCannotLoosenTheTimers(t *testing.T) {
-	var row standing.Row
-	expectedMs := row.GetSlackMs(200)
-	for owner := range record.Owner(record.OwnerCount/2 + 1) {
-		require.Equal(t, expectedMs, row.GetOwnerSlackMs(6, 200))
-		require.LessOrEqual(t, row.GetOwnerSlackMs(0, 200), 2*expectedMs)
-		for range 100 {
-			row.ObserveVote(owner, 200, 300)
-		}
-		row.Update(noSilentOwners)
-		require.False(t, row.IsSuspect(owner), "late votes alone make no owner suspect")
+func TestLateVotesMakeNoSuspect(t *testing.T) {
+	var m standing.Matrix
+	for range 1000 {
+		m.CountLate(0, 1)
 	}
-	require.Greater(t, row.GetSlackMs(200), int64(300))
+	m.Update()
+	require.Positive(t, m.ExcessesMs[0][1])
+	require.False(t, m.IsSuspect(0, 1))
+}
+
+// computeKeptPercent gives owner 0 100 runs a second from each device owner. It misses missCount of those of the first rowCount.
+func computeKeptPercent(secondCount, missCount int, rowCount record.Owner) int64 {
+	var m standing.Matrix
+	for range secondCount {
+		for deviceOwner := range record.Owner(record.OwnerCount) {
+			for index := range 100 {
+				if index < missCount && deviceOwner < rowCount {
+					m.CountMiss(deviceOwner, 0, 250)
+				} else {
+					m.CountVote(deviceOwner, 0, 250, false)
+				}
+			}
+		}
+		m.AdvanceSecond()
+	}
+	return m.GetKeptPercent(0)
+}
+
+func TestMissedWorkLowersTheWeightOverMinutes(t *testing.T) {
+	for missCount, expected := range map[int][2]float64{0: {100, 100}, 1: {99, 76}, 3: {97, 51}, 100: {92, 1}} {
+		require.InDelta(t, expected[0], computeKeptPercent(10, missCount, record.OwnerCount), 1, "%d%% of misses for 10 s", missCount)
+		require.InDelta(t, expected[1], computeKeptPercent(1200, missCount, record.OwnerCount), 1, "%d%% of misses for 20 minutes", missCount)
+	}
+}
+
+func TestTwoDeviceOwnersCannotLowerAWeight(t *testing.T) {
+	require.EqualValues(t, 100, computeKeptPercent(600, 100, record.MaxFaultyOwners))
+	require.Less(t, computeKeptPercent(600, 100, record.MaxFaultyOwners+1), int64(5))
 }

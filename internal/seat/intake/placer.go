@@ -43,6 +43,7 @@ func (in *Intake) notifyPlacer() {
 // policy forms the next batch, so a slow policy adds latency but does not limit the rate.
 func (in *Intake) Run(ctx context.Context) {
 	var view placement.View
+	var viewFilledMs int64
 	var batch []mempool.Submission
 	var jobs []placement.Job
 	for {
@@ -60,7 +61,7 @@ func (in *Intake) Run(ctx context.Context) {
 		if len(jobs) == 0 {
 			continue
 		}
-		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.FillView(in.config.Seat, &view) })
+		in.config.ReadLog(func(state *scheduler.Scheduler, _ uint64) { state.RefreshView(in.config.Seat, &view, &viewFilledMs) })
 		proposals, err := in.callPolicy(ctx, &view, jobs)
 		if err != nil {
 			in.countPolicyError(err)
