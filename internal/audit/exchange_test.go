@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,9 @@ func TestExchangeByKernelAndPair(t *testing.T) {
 	var previous *record.LedgerEntry
 	addJob := func(device record.DeviceID, kernel string, costMs uint32, voters ...record.Owner) {
 		request := record.Request{JobID: record.JobID{Device: device, Sequence: 1}, Kernel: kernel, KernelVersion: 1, CostMs: costMs}
+		if kernel == "released" {
+			request.InputBytes = 2 << 20
+		}
 		outcome := &record.Outcome{JobID: request.JobID, RequestDigest: consortium.Manifest.ID().Hash(&request), Status: record.StatusDeadlineExceeded}
 		records := []record.Record{&record.Assignment{Request: request, Replicas: listEndpoints(0, 1, 2, 3)}}
 		for _, voter := range listEndpoints(voters...) {
@@ -46,4 +50,17 @@ func TestExchangeByKernelAndPair(t *testing.T) {
 	require.Equal(t, []string{"cold-chain", "plate-read"}, []string{usage.Kernels[0].Name, usage.Kernels[1].Name})
 	require.Equal(t, []Pair{{"owner0", "owner5", Compute{1, 30}}, {"owner1", "owner5", Compute{1, 30}}, {"owner3", "owner5", Compute{1, 30}}}, usage.Kernels[0].Pairs)
 	require.Equal(t, Balance{"owner0", Compute{2, 300}, Compute{3, 600}}, usage.Kernels[1].Balances[0])
+
+	// The manifest lacks a kernel that was released without an amendment.
+	addJob(record.DeviceID{Owner: 4, Name: "d"}, "released", 13, 0, 1, 2)
+	source, _, _ = writeLedger(t, entries)
+	usage, err = ComputeUsage(t.Context(), source)
+	require.NoError(t, err)
+	require.Equal(t, Compute{3, 3 * 13}, usage.Balances[4].Used)
+	require.Contains(t, usage.Notes[len(usage.Notes)-1], "--input-cost released/1=MS")
+	source.InputCostsMsPerMiB = map[string]uint16{"released/1": 100}
+	usage, err = ComputeUsage(t.Context(), source)
+	require.NoError(t, err)
+	require.Equal(t, Compute{3, 3 * 213}, usage.Balances[4].Used)
+	require.NotContains(t, fmt.Sprint(usage.Notes), "released/1")
 }

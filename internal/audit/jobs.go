@@ -132,7 +132,7 @@ func (t *jobTracker) applyAssignment(checkpoint *record.Checkpoint, assignment *
 	digest := t.manifest.ID().Hash(request)
 	t.advanceHead(checkpoint.Height, request, digest)
 	job := &trackedJob{id: request.JobID, height: checkpoint.Height, clockMs: checkpoint.ClockMs, kernel: kernelID{request.Kernel, request.KernelVersion}}
-	job.costMs, _ = t.manifest.ComputeCostMs(request) // A request that cannot run costs nothing.
+	job.costMs = t.usage.computeCostMs(t.manifest, assignment)
 	for _, replica := range assignment.Replicas {
 		if job.assigned[replica.Worker.Owner] {
 			t.addJobViolation(InvalidAssignment, checkpoint.Height, job.id, "two replicas are on %s", t.manifest.Owners[replica.Worker.Owner].Name)

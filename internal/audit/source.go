@@ -29,6 +29,9 @@ type Source struct {
 	Manifest  *manifest.Manifest
 	// Heights limits the entries. A zero First or Last is no limit.
 	Heights ledger.Range
+	// InputCostsMsPerMiB prices the inputs of the kernels that were released without an amendment, by NAME/VERSION.
+	// Neither the manifest nor the ledger has that figure.
+	InputCostsMsPerMiB map[string]uint16
 	// ReportProgress, unless nil, gets the height of each entry that is read, on the caller's goroutine.
 	ReportProgress func(height uint64)
 }

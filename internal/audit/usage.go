@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -19,7 +21,29 @@ type Usage struct {
 	// Kernels has each kernel with a priced run, by name and version.
 	Kernels []KernelExchange `json:"kernels"`
 
-	matrices map[kernelID]*computeMatrix
+	matrices           map[kernelID]*computeMatrix
+	inputCostsMsPerMiB map[string]uint16
+	// unpricedKernels holds the keys that inputCostsMsPerMiB lacks.
+	unpricedKernels map[string]bool
+}
+
+func newUsage(source Source) Usage {
+	return Usage{matrices: map[kernelID]*computeMatrix{}, inputCostsMsPerMiB: source.InputCostsMsPerMiB, unpricedKernels: map[string]bool{}}
+}
+
+// computeCostMs returns the cost of one run, or 0 for a request that cannot run.
+func (u *Usage) computeCostMs(m *manifest.Manifest, assignment *record.Assignment) uint32 {
+	request := &assignment.Request
+	if len(assignment.Replicas) == 0 || m.Definition.FindKernel(request.Kernel, request.KernelVersion) != nil {
+		costMs, _ := m.ComputeCostMs(request)
+		return costMs
+	}
+	key := fmt.Sprintf("%s/%d", request.Kernel, request.KernelVersion)
+	inputCost, isPriced := u.inputCostsMsPerMiB[key]
+	if !isPriced {
+		u.unpricedKernels[key] = true
+	}
+	return request.CostMs + (&manifest.Kernel{InputCostMsPerMiB: inputCost}).ComputeInputCostMs(request.InputBytes)
 }
 
 // OwnerUsage is what one owner submitted and delivered. Costs are slot time by the manifest's formula.
@@ -59,6 +83,9 @@ func ComputeUsage(ctx context.Context, source Source) (*Usage, error) {
 	}
 	usage := a.usage
 	usage.Coverage = a.report.Coverage
+	for _, key := range slices.Sorted(maps.Keys(usage.unpricedKernels)) {
+		usage.Notes = append(usage.Notes, fmt.Sprintf("The costs of kernel %s omit its input_cost_ms_per_mib, which the ledger does not hold. Give that as --input-cost %[1]s=MS.", key))
+	}
 	last := source.Manifest.FindEpoch(a.previous.Epoch)
 	for index, contract := range last.Owners {
 		if joined := last.FindEpoch(last.GetJoinEpoch(record.Owner(index))); joined.Epoch > a.firstEpoch {

@@ -38,7 +38,7 @@ func runAudit(ctx context.Context, source Source) (*auditor, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &auditor{manifest: source.Manifest, report: Report{Violations: []Violation{}}, usage: Usage{matrices: map[kernelID]*computeMatrix{}}}
+	a := &auditor{manifest: source.Manifest, report: Report{Violations: []Violation{}}, usage: newUsage(source)}
 	a.report.UnsealedSegments = append([]string{}, reader.ListUnsealed()...)
 	a.jobs = newJobTracker(source.Manifest, &a.report, &a.usage)
 	verifier := certificate.NewVerifier(source.Manifest)

@@ -23,7 +23,7 @@ func newAuditCommand() *cobra.Command {
 		newAuditReportCommand("verify", "Check signatures, the chain, device order and one outcome per job", verifyLedger),
 		newAuditEvidenceCommand(),
 		newAuditCertificatesCommand(),
-		newAuditReportCommand("usage", "Sum the compute that owners gave and used, by contract, kernel and pair of owners", printUsage))
+		newAuditUsageCommand())
 }
 
 // newAuditSubcommand returns a command that calls run with the entries that its arguments select.

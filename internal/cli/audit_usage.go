@@ -3,10 +3,31 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math"
+	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/kaldmark-port/tallyport/internal/audit"
 )
+
+func newAuditUsageCommand() *cobra.Command {
+	var inputCosts map[string]int64
+	command := newAuditReportCommand("usage", "Sum the compute that owners gave and used, by contract, kernel and pair of owners",
+		func(ctx context.Context, out *console, source audit.Source, asJSON bool) error {
+			source.InputCostsMsPerMiB = map[string]uint16{}
+			for kernel, costMs := range inputCosts {
+				if !strings.Contains(kernel, "/") || costMs < 0 || costMs > math.MaxUint16 {
+					return newUsageError("--input-cost is %s=%d, expected NAME/VERSION=MS with 0 to %d ms", kernel, costMs, math.MaxUint16)
+				}
+				source.InputCostsMsPerMiB[kernel] = uint16(costMs)
+			}
+			return printUsage(ctx, out, source, asJSON)
+		})
+	command.Flags().StringToInt64Var(&inputCosts, "input-cost", nil, "the input_cost_ms_per_mib of a released kernel, as `NAME/VERSION=MS`; repeatable")
+	return command
+}
 
 func printUsage(ctx context.Context, out *console, source audit.Source, asJSON bool) error {
 	usage, err := audit.ComputeUsage(ctx, source)
