@@ -69,4 +69,36 @@ and on busier cores 0.74 s and 0.64 to 0.92 s through the first two. Twelve dire
 So a run holds its slot under 1 ms longer, but a nearly idle worker still spends more than 2 ms of CPU on it. In a profile, 24% of that was Go's `sysmon`, 20% its scheduler, and 15% the scans of `/proc`,
 which are limited to 0.4% of a core however many runs there are. Most of the rest moved the input.
 
+[The worker's CPU time](#the-workers-cpu-time) divides that figure.
+
 The gateway's first test found a wrong answer: `mime/multipart` returns `io.EOF` for a form that ends inside a part's headers, so a truncated upload ran with fewer sides. The gateway now requires the closing delimiter.
+
+## The worker's CPU time
+
+The model is a SqueezeNet with random weights, on photos of 130 KB. The figures are from `/proc/*/task/*/schedstat` of seven workers, which shared three cores with the seats and a gateway.
+The idle rate is subtracted from each run's. There was one run for each row, and two where it has a range.
+
+| Version | Idle, ms a second | At 1 run a second, ms | At 4 runs a second, ms; context switches |
+|---|---|---|---|
+| Before | 3.0 to 3.1 | 8.4 to 10.5 | 6.9 to 7.1; 150 |
+| Scans of `/proc` are earned only while the process runs; no check in the first 100 ms far from the limit; no listing of directories; the registry's timers on the common grid | 2.5 | 8.1 | 5.5; 124 |
+| Also [raw sockets](worker-wake-ups.md), which workers now use | 1.6 to 2.2 | 6.6 to 7.0 | 4.7 to 5.7; 97 to 107 |
+
+The four changes of the second row were not measured apart. A stopped process had earned credit for scans, so each run of a lightly loaded worker paid for two, which was 13% of the profile.
+The idle cost is four keepalives a second with the seat.
+
+| What remains, at 4 to 5 runs a second | ms |
+|---|---|
+| A bare Go program that reads the input over TLS, hashes it, pipes it to a sleeping child, and sends a signature | 0.9 to 1.0 |
+| A worker, with a built-in kernel that rejects the input at once | 3.8 |
+| With the ONNX kernel, which rejects it at once | 4.2 |
+| With the model's real run | 5.3 |
+
+So the process of a user's kernel costs 0.4 ms, and 1.5 ms with a run that empties the caches. The rest is the job's path: a third of the relay's work, the offer, the forwarded input, the proof, the vote and the heartbeats.
+On this machine each of those wakes an idle runtime, whose monitor thread and scheduler were 47% of the profile. At 47 to 62 runs a second the wake-ups are shared, and a run took 2.0 to 2.3 ms with 22 to 26 switches, of which 12% wrote kept inputs.
+The port's peak is 150 runs a second for each worker, which three cores could not reach.
+
+Not built: a larger timer slack for the monitor thread alone needs `CAP_SYS_NICE`, and for all threads it would delay the scheduler's own short sleeps.
+
+The trial also found two bugs. A kernel got each descriptor that its worker had inherited. And `audit usage` priced the runs of every released kernel at 0, because it looked only in the manifest.
+The ledger holds a job's `cost_ms` but not the kernel's cost for each MiB, so that is now a flag, and a note without it. A record of each release would need a new layout in three verifiers.
