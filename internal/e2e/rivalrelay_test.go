@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,35 +104,37 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 	}
 
 	// The log answers each request that the carrier has proposed.
-	const floodCount, maxBurst, maxPerSecond = 160 * relayprotocol.MaxDeliveryItems, 2048, 200
-	conn, _, err := r.dialCarrier(r.key)
-	require.NoError(t, err)
+	const maxBurst, maxPerSecond, burstDeliveryCount, reconnectCount = 16384, 1000, 32, 20
 	var deliveries []*relayprotocol.Delivery
-	for tag := uint32(0); tag < floodCount; tag += relayprotocol.MaxDeliveryItems {
-		deliveries = append(deliveries, r.newDelivery(0, tag, relayprotocol.MaxDeliveryItems, r.device.Key))
+	for index := range uint32(burstDeliveryCount) {
+		deliveries = append(deliveries, r.newDelivery(0, index*relayprotocol.MaxDeliveryItems, relayprotocol.MaxDeliveryItems, r.device.Key))
 	}
-	var answerCount atomic.Int64
-	go func() {
-		for message, err := relayprotocol.ReceiveFromSeat(conn); err == nil; message, err = relayprotocol.ReceiveFromSeat(conn) {
-			if answers, isBatch := message.(*deviceprotocol.AnswerBatch); isBatch {
-				answerCount.Add(int64(len(*answers)))
+	startTime, answerCount := time.Now(), 0
+	// floodUntilClosed repeats burst as soon as the carrier has answered it.
+	floodUntilClosed := func(burst []*relayprotocol.Delivery) {
+		conn, _, err := r.dialCarrier(r.key)
+		require.NoError(t, err)
+		for err == nil {
+			for _, delivery := range burst {
+				err = errors.Join(err, relayprotocol.SendDelivery(conn, delivery))
 			}
+			for expectedCount := answerCount + len(burst)*relayprotocol.MaxDeliveryItems; err == nil && answerCount < expectedCount; {
+				var message codec.Value
+				message, err = relayprotocol.ReceiveFromSeat(conn)
+				if answers, isBatch := message.(*deviceprotocol.AnswerBatch); isBatch && err == nil {
+					answerCount += len(*answers)
+				}
+			}
+			require.LessOrEqual(t, float64(answerCount), maxBurst+maxPerSecond*time.Since(startTime).Seconds())
 		}
-	}()
-	startTime := time.Now()
-	for _, delivery := range deliveries {
-		require.NoError(t, relayprotocol.SendDelivery(conn, delivery))
-		require.NoError(t, conn.Flush(r.ctx))
 	}
-	waitUntil(r.ctx, t, func() error {
-		if answerCount.Load() < maxBurst/2 {
-			return errors.Join(errors.New("the carrier has not proposed the flood"), relayprotocol.SendDelivery(conn, deliveries[0]))
-		}
-		return nil
-	})
+	floodUntilClosed(deliveries)
+	require.GreaterOrEqual(t, answerCount, maxBurst/2, "the carrier has not proposed the flood")
+	for range reconnectCount { // A new connection brings no new tokens.
+		floodUntilClosed(deliveries[:8])
+	}
 	device, _ := r.enrollDevice(0, "camera")
 	r.runJob(device, 1)
-	require.LessOrEqual(t, float64(answerCount.Load()), maxBurst+maxPerSecond*time.Since(startTime).Seconds())
 	status, err := r.client.GetStatus(r.ctx)
 	require.NoError(t, err)
 	require.False(t, status.Owners[0].Throttled, "the log has penalized the carrier")
