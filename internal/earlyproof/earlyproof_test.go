@@ -175,8 +175,9 @@ func TestMessageLeavesOutWhatExceedsItsLimit(t *testing.T) {
 func TestRelayIsDistantOnlyWhileEveryRecentEchoIsLate(t *testing.T) {
 	var meter earlyproof.DistanceMeter
 	var changeIndexes []int
-	for index, roundTripMs := range []time.Duration{50, 50, 50, 1, 50, 50, 50, 10, 10, 1} {
-		if meter.AddRoundTrip(roundTripMs * time.Millisecond) {
+	// From index 10 on, acks take 100 ms.
+	for index, roundTripMs := range []time.Duration{50, 50, 50, 1, 50, 50, 50, 10, 10, 1, 50, 50, 50, 5} {
+		if meter.AddRoundTrip(roundTripMs*time.Millisecond, time.Duration(index/10)*100*time.Millisecond) {
 			changeIndexes = append(changeIndexes, index)
 		}
 	}

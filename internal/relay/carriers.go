@@ -64,6 +64,9 @@ func newCarriers(own record.Owner) carriers {
 	return created
 }
 
+// GetAckDelay returns the usual time from a request's departure to its ack.
+func (r *Relay) GetAckDelay() time.Duration { return r.carriers.proofDelay.mean }
+
 func (j *job) awaitsAck() bool { return j.ack == nil && !j.hasEnded }
 
 func (c *carriers) isConnected() bool {

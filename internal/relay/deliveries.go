@@ -20,7 +20,7 @@ const (
 
 // GetDeliveryInterval returns how long the caller collects messages for a seat after each delivery. So a job costs less as the log slows down.
 func (r *Relay) GetDeliveryInterval() time.Duration {
-	return min(r.carriers.proofDelay.mean/deliveriesPerAckDelay, maxDeliveryInterval)
+	return min(r.GetAckDelay()/deliveriesPerAckDelay, maxDeliveryInterval)
 }
 
 // BuildDeliveries merges the messages for one seat, of the relay with key. The caller signs each batch.

@@ -139,8 +139,8 @@ func (r *Relay) advanceDevice(device record.DeviceID) {
 		r.removeUnsent(device, 0, 1)
 		r.startCarriage(j)
 	}
-	// A failed binding shortens the list.
-	for index := 0; index < len(r.unsent[device]) && r.unsent[device][index].isComplete(); index++ {
+	// A failed binding shortens the list. The jobs behind a waiting one are reviewed in its turn.
+	for index := 0; index < len(r.unsent[device]) && r.unsent[device][index].isComplete() && !r.unsent[device][index].isWaiting; index++ {
 		if j := r.unsent[device][index]; j.isDeferred {
 			j.isDeferred = false
 			r.completeBinding(j)

@@ -106,7 +106,7 @@ func (j *job) describeTimeout() string {
 // extendTimeout raises the timeout of a worker's step to half of the usual time to an ack. That time shows a shortage of cores, in which
 // all steps are late now and then, and to repeat them would make it worse. No worker can raise it.
 func (r *Relay) extendTimeout(timeout time.Duration) time.Duration {
-	return max(timeout, r.carriers.proofDelay.mean/2)
+	return max(timeout, r.GetAckDelay()/2)
 }
 
 // extendLogTimeout is extendTimeout for a step that passes through the log.

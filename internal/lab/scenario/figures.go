@@ -37,9 +37,21 @@ func measureWorstOwner(report *check.Report, targetMs float64) Figure {
 	return figure
 }
 
+// checkReference keeps a reference that was overloaded from raising the targets that follow from it.
+func checkReference(reference *check.Report) Figure {
+	const maxReferenceMs = 400
+	return Figure{Label: "p99 without faults", Unit: unitMs, Value: getMs(reference.HonestAddedMs.P99), Target: maxReferenceMs}
+}
+
 func measureWorstSecond(report *check.Report, targetMs float64) Figure {
-	offering := slices.DeleteFunc(slices.Clone(report.Timeline), func(second check.Second) bool { return second.Offered == 0 })
-	return Figure{Label: "worst second's p99", Unit: unitMs, Value: findMaxP99(offering), Target: targetMs}
+	return Figure{Label: "worst second's p99", Unit: unitMs, Value: findWorstSecond(report, 0), Target: targetMs}
+}
+
+// findWorstSecond returns the highest p99 of the jobs of one second, from startOffset on.
+func findWorstSecond(report *check.Report, startOffset time.Duration) float64 {
+	return findMaxP99(slices.DeleteFunc(slices.Clone(report.Timeline), func(second check.Second) bool {
+		return second.Offered == 0 || time.Duration(second.Second)*time.Second < startOffset
+	}))
 }
 
 // measureInterruptedJobs returns the p99 of the added latency of victimOwner's jobs that were open at killOffset, or came

@@ -92,6 +92,12 @@ func TestEachTargetCanBeMissed(t *testing.T) {
 		{"overload-shares", ": 0%", func(r *Results) { r.Jobs[4].OutcomeTime = 26 * time.Second }},
 		{"overload-shares", "failed jobs: 1", func(r *Results) { r.Trial.Failed = 1 }},
 		{"relay-death", "p99 (p99 without faults 40 ms): 300 ms, target at most 290 ms", func(r *Results) { r.Jobs[7].OutcomeTime += 100 * time.Millisecond }},
+		{"relay-death", "later second (p99 without faults 40 ms): 291 ms", func(r *Results) {
+			r.Trial.Timeline = []check.Second{{Second: 10, Offered: 1, AddedP99Ms: new(999.0)}, {Second: 11, Offered: 1, AddedP99Ms: new(291.0)}}
+		}},
+		{"relay-death", "p99 without faults: 401 ms", func(r *Results) { r.Reference.HonestAddedMs.P99 = new(401.0) }},
+		{"relay-death", "honest refusals: 1", setOwner(new(40.0), 1)},
+		{"slow-seats", "p99 without faults: 401 ms", func(r *Results) { r.Reference.HonestAddedMs.P99 = new(401.0) }},
 		{"relay-death", "uncertified jobs: 1", func(r *Results) { r.Trial.Unresolved = 1 }},
 		{"relay-death", "lost their relay: 0", func(r *Results) { r.Trial.Loads = nil }},
 		{"seat-cpu", "200 µs, target at most 100 µs", func(r *Results) { r.Trial.Seats[0].CPUSeconds = 0.2 }},

@@ -84,7 +84,7 @@ func (s caseSeed) listSlowSeatCases() []HardCase {
 		reference: replay{flags: largeFleet}, trial: replay{flags: largeFleet, faults: listStutters(slowSeats...)},
 		computeFigures: func(r *Results) []Figure {
 			return []Figure{
-				compareWithReference(measureWorstOwner(r.Trial, 0), r.Reference, "p99 without faults", 2, 50),
+				compareWithReference(measureWorstOwner(r.Trial, 0), r.Reference, "p99 without faults", 2, 50), checkReference(r.Reference),
 				countHonestRefusals(r.Trial), measureWorkerUse(r.Trial, 70, slowSeats...),
 			}
 		},
@@ -147,8 +147,10 @@ func (s caseSeed) listRelayCases() []HardCase {
 		reference: replay{flags: flags}, trial: replay{flags: flags, faults: []faults.Fault{kill}},
 		computeFigures: func(r *Results) []Figure {
 			whole, beyondLostRun := measureInterruptedJobs(r, killOffset)
+			later := Figure{Label: "worst p99 of a later second", Unit: unitMs, Value: findWorstSecond(r.Trial, killOffset+time.Second)}
 			return []Figure{
 				compareWithReference(whole, r.Reference, "p99 without faults", 1, targetMs), compareWithReference(beyondLostRun, r.Reference, "p99 without faults", 1, targetMs),
+				compareWithReference(later, r.Reference, "p99 without faults", 1, targetMs), checkReference(r.Reference), countHonestRefusals(r.Trial),
 				{Label: "uncertified jobs", Value: float64(r.Trial.Failed + r.Trial.Unresolved)}, countRelayFailovers(r.Trial, 10),
 			}
 		},

@@ -19,7 +19,7 @@ func (w *worker) addProbe(seat record.Owner, delivery *relayprotocol.Delivery) {
 
 func (w *worker) handleEcho(seat record.Owner) {
 	connection := &w.carriers[seat]
-	if connection.probeTime != 0 && w.distance.AddRoundTrip(w.getUptime()-connection.probeTime) {
+	if connection.probeTime != 0 && w.distance.AddRoundTrip(w.getUptime()-connection.probeTime, w.relay.GetAckDelay()) {
 		for other := range record.Owner(record.OwnerCount) {
 			w.queueDelivery(relay.SendToSeat{Seat: other})
 		}
