@@ -38,6 +38,7 @@ No bug was found in `internal/sender`.
 W1-clock: a relay extrapolates each seat's clock from the time at which it reads it. After a pause of its process, it reads old clocks as current. If they waited for over 2 s, each batch has expired
 before it leaves, until the next clocks come, up to 10 s later. Its devices are refused, and move after 5 s. One of 1,000 seeds showed it, as a delay of 6.5 s. A fresh clock from the refusing
 seat alone does not help, since the estimate is the third-highest. A relay could ask all seats for theirs after a refusal of an expired batch.
+[It was later fixed](cpu-overload.md#w1-clock) more simply.
 
 ## Wrong checks and models
 

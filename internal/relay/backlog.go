@@ -13,8 +13,9 @@ const (
 	// quick, and otherwise holds their delay near targetAckDelay.
 	minWindow      = 32
 	targetAckDelay = 500 * time.Millisecond
-	// The window applies only once a job has been in it for burstDuration, so a burst waits for no earlier acks.
+	// Until a job has been in the window for burstDuration, burstJobCount more may enter. So a burst waits for no earlier acks.
 	burstDuration = targetAckDelay / 2
+	burstJobCount = 256
 )
 
 // jobQueue is oldest first. It may still have jobs that no longer belong there.
@@ -53,8 +54,9 @@ func (v fadingValue) getValue(now, timeConstant time.Duration) float64 {
 	return v.value * math.Exp(-float64(now-v.setAt)/float64(timeConstant))
 }
 
-func (r *Relay) isWindowFull() bool {
-	return r.backlog.windowCount >= minWindow+int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
+// countExcessJobs is negative while the window has room.
+func (r *Relay) countExcessJobs() int {
+	return r.backlog.windowCount - minWindow - int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
 }
 
 // IsBacklogMoving reports whether jobs wait for the window while others get their acks. A device then has no reason to leave.
@@ -70,7 +72,7 @@ func (r *Relay) awaitsWindow(j *job) bool {
 	case j.isWaiting:
 	case j.isAdmitted: // A deferred job waits once, or it could fall behind the later jobs of its device.
 		r.enterWindow(j)
-	case b.waitingCount > 0 || oldest != nil && r.now-oldest.enteredAt >= burstDuration && r.isWindowFull():
+	case b.waitingCount > 0 || r.countExcessJobs() >= burstJobCount || r.countExcessJobs() >= 0 && r.now-oldest.enteredAt >= burstDuration:
 		j.isWaiting, b.waiting, b.waitingCount = true, append(b.waiting, j), b.waitingCount+1
 	default:
 		j.isAdmitted = true
@@ -109,7 +111,7 @@ func (b *backlog) findOldestWaiting() *job {
 
 // advanceBacklog follows each event that may have made room in the window.
 func (r *Relay) advanceBacklog() {
-	for j := r.backlog.findOldestWaiting(); j != nil && !r.isWindowFull(); j = r.backlog.findOldestWaiting() {
+	for j := r.backlog.findOldestWaiting(); j != nil && r.countExcessJobs() < 0; j = r.backlog.findOldestWaiting() {
 		r.leaveBacklog(j)
 		j.isAdmitted = true
 		r.enterWindow(j)

@@ -8,7 +8,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | C6-isolated | [A seat that missed a revocation accepts the revoked key](c6-isolated-seat-accepts-revoked-key.md) | open |
 | F1 | [A seat that applies the log seconds late is called suspect](../delivered-work.md#what-remains) | open |
 | F2 | [Withholders that flood later can get an owner beyond its share refused](../delivered-work.md#a-suspect-gives-way-and-only-a-flood-is-penalized) | open |
-| W1-clock | [A relay takes the clocks that waited during its pause for current](../whole-path-simulator.md#open-bug) | open |
+| W1-clock | [A relay takes the clocks that waited during its pause for current](../whole-path-simulator.md#open-bug) | fixed |
 | H1 | [One slow disk among five seats stretched the 30 s bound to 70 s](h1-slow-rounds-slow-the-log-clock.md) | partly fixed |
 | K2 | [Five keys of an ended epoch deceived clients, seats and verifiers](k2-retired-keys.md) | partly fixed |
 | K3 | [A rotation kept what the leaked key had enrolled](k3-enrollments-of-leaked-key.md) | partly fixed |
