@@ -77,6 +77,7 @@ func (r *Relay) startCarriage(j *job) {
 	j.isSent, j.expiresAt = true, r.now+batchLifetime
 	r.carriers.unacked = append(r.carriers.unacked, j)
 	r.hedger.debt = max(r.hedger.debt-hedgesPerJob, 0)
+	r.reviewLead()
 	r.returnToOwnSeat()
 	r.sendToCarrier(j)
 	r.awaitProof(j)
@@ -174,7 +175,7 @@ func (j *job) hasLargeOutput() bool {
 }
 
 func (r *Relay) handleProofTimeout(j *job) {
-	if !r.sendToCarrier(j) {
+	if r.reviewLead(); !r.sendToCarrier(j) {
 		j.timeoutCount++
 		r.challengeLateCarrier(j)
 	}
@@ -198,9 +199,9 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 			j.seats[seat].hasAcked = true
 			r.carriers.recordDelivery(seat, sent.sentAt, now)
 		}
-		if j.ack == nil {
+		if r.reviewAck(j, seat); j.ack == nil {
 			r.handleAck(j, new(*answer))
-			r.promoteChallenger(answer.Ack.Record.EntrySeat, &earlier[answer.Ack.Record.EntrySeat])
+			r.reviewProof(answer.Ack.Record.EntrySeat, &earlier[answer.Ack.Record.EntrySeat])
 		}
 		r.recordProbeAck(j, seat)
 	case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:
@@ -210,7 +211,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 		r.endJob(j)
 		// No outcome names the seat that has carried its votes.
 		if index := slices.IndexFunc(earlier[:], func(other subscription) bool { return other.isForOutcome }); index >= 0 {
-			r.promoteChallenger(record.Owner(index), &earlier[index])
+			r.reviewProof(record.Owner(index), &earlier[index])
 		}
 	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)

@@ -41,6 +41,11 @@ type carriers struct {
 	isOverdue               bool
 	// challengeCount counts those after timeouts since the last proof.
 	challengeCount int
+	// lead is the challenger that has delivered an ack which the carrier still owes, since leadAt. That is 0 otherwise.
+	lead   record.Owner
+	leadAt time.Duration
+	// leadSentAt is when the carrier got that request.
+	leadSentAt time.Duration
 	// ownLag is the mean time by which the own seat's acks follow a rival's.
 	ownLag, probedAt time.Duration
 	probeCount       int
@@ -80,8 +85,18 @@ func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) 
 		c.sampledAt = now
 		c.proofDelay.addSample(now - sentAt)
 	}
-	if seat == c.current {
-		c.provenSentAt = max(c.provenSentAt, sentAt)
+}
+
+// reviewAck takes each ack of j from seat, before the job does. A carrier may have requests logged in time, and still answer late.
+func (r *Relay) reviewAck(j *job, seat record.Owner) {
+	c := &r.carriers
+	switch sentAt := j.seats[c.current].sentAt; {
+	case seat == c.current:
+		if c.provenSentAt = max(c.provenSentAt, sentAt); sentAt >= c.leadSentAt {
+			c.leadAt = 0
+		}
+	case j.ack == nil && c.leadAt == 0 && c.isChallenger(seat, &j.seats[seat]):
+		c.lead, c.leadAt, c.leadSentAt = seat, r.now, sentAt
 	}
 }
 
@@ -200,13 +215,28 @@ func (r *Relay) listCandidates(count int, j *job) (candidates []*carrier) {
 	return candidates[:min(len(candidates), count)]
 }
 
-// promoteChallenger follows a proof that the copy sent at seat has caused. A carrier that was overdue is then last in turn, and
-// a return to the own seat needs new probes.
-func (r *Relay) promoteChallenger(seat record.Owner, sent *subscription) {
-	c := &r.carriers
-	if c.challengeCount = 0; !sent.isChallenge || sent.sentAt <= c.changedAt || !c.seats[seat].isConnected {
-		return
+// isChallenger reports whether sent is a copy at seat that has challenged the present carrier.
+func (c *carriers) isChallenger(seat record.Owner, sent *subscription) bool {
+	return sent.isChallenge && sent.sentAt > c.changedAt && c.seats[seat].isConnected
+}
+
+// reviewProof follows a job's first ack and its outcome. seat has had it logged, from the copy sent.
+func (r *Relay) reviewProof(seat record.Owner, sent *subscription) {
+	if r.carriers.challengeCount = 0; r.carriers.isChallenger(seat, sent) {
+		r.promoteChallenger(seat)
 	}
+}
+
+// reviewLead allows for the spread of the seats' answers to one commit.
+func (r *Relay) reviewLead() {
+	if c := &r.carriers; c.leadAt != 0 && r.now-c.leadAt >= c.proofDelay.getTimeout()/4 && c.seats[c.lead].isConnected {
+		r.promoteChallenger(c.lead)
+	}
+}
+
+// promoteChallenger puts a carrier that was overdue last in turn. A return to the own seat then needs new probes.
+func (r *Relay) promoteChallenger(seat record.Owner) {
+	c := &r.carriers
 	if c.isOverdue {
 		c.seats[c.current].turnAt = r.now + failurePenalty
 	}
@@ -218,7 +248,7 @@ func (r *Relay) promoteChallenger(seat record.Owner, sent *subscription) {
 
 // changeCarrier gives seat every request without an ack, so that it can take the later ones. The old carrier keeps what it has, and may still answer.
 func (r *Relay) changeCarrier(seat record.Owner) {
-	r.carriers.current, r.carriers.changedAt = seat, r.now
+	r.carriers.current, r.carriers.changedAt, r.carriers.leadAt = seat, r.now, 0
 	r.stats.CarrierChanges++
 	for _, j := range r.listJobs(func(j *job) bool { return j.proofDueAt != 0 }) {
 		if r.sendToSeat(j, seat) {

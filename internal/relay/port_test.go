@@ -26,7 +26,8 @@ const (
 
 // seatModel is how a seat treats the relay. The zero value is honest and timely.
 type seatModel struct {
-	extraDelay time.Duration
+	// answerDelay slows only its answers.
+	extraDelay, answerDelay time.Duration
 	// A silent seat drops everything, one that denies refuses every request, and one that drops votes only gives acks.
 	isSilent, denies, dropsVotes bool
 	submissionCount              int
@@ -438,7 +439,7 @@ func (p *port) publishOutcome(j *modelJob) {
 
 func (p *port) answer(seat record.Owner, answer deviceprotocol.Answer) {
 	if !p.seats[seat].isSilent {
-		p.schedule(time.Millisecond+p.seats[seat].extraDelay, func() { p.relay.HandleAnswer(p.now, seat, &answer) })
+		p.schedule(time.Millisecond+p.seats[seat].extraDelay+p.seats[seat].answerDelay, func() { p.relay.HandleAnswer(p.now, seat, &answer) })
 	}
 }
 

@@ -43,10 +43,11 @@ func TestTimelyOwnSeatCarriesEveryJobOnce(t *testing.T) {
 // The own seat and the first that the relay turns to fail in the same way, from a random time on.
 func TestJobsPassTwoFaultySeats(t *testing.T) {
 	for name, makeFaulty := range map[string]func(*port, record.Owner){
-		"silent":      func(p *port, seat record.Owner) { p.seats[seat].isSilent = true },
-		"slow":        func(p *port, seat record.Owner) { p.seats[seat].extraDelay = 150 * time.Millisecond },
-		"drops votes": func(p *port, seat record.Owner) { p.seats[seat].dropsVotes = seat != 0; p.seats[0].isSilent = true },
-		"denies":      func(p *port, seat record.Owner) { p.seats[seat].denies = seat != 0; p.seats[0].isSilent = true },
+		"silent":       func(p *port, seat record.Owner) { p.seats[seat].isSilent = true },
+		"slow":         func(p *port, seat record.Owner) { p.seats[seat].extraDelay = 150 * time.Millisecond },
+		"answers late": func(p *port, seat record.Owner) { p.seats[seat].answerDelay = time.Second },
+		"drops votes":  func(p *port, seat record.Owner) { p.seats[seat].dropsVotes = seat != 0; p.seats[0].isSilent = true },
+		"denies":       func(p *port, seat record.Owner) { p.seats[seat].denies = seat != 0; p.seats[0].isSilent = true },
 		"disconnects": func(p *port, seat record.Owner) {
 			p.seats[seat].isSilent = true
 			p.relay.HandleDisconnect(p.now, seat)
