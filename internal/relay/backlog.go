@@ -64,6 +64,9 @@ func (r *Relay) IsBacklogMoving(now time.Duration) bool {
 	return r.backlog.waitingCount > 0 && r.backlog.ackCount.value > 0 && now-r.backlog.ackCount.setAt < batchLifetime
 }
 
+// IsBacklogFull reports whether the caller should read no further request. To read and check them would take the cores from the open jobs.
+func (r *Relay) IsBacklogFull() bool { return r.backlog.waitingCount >= burstJobCount }
+
 // awaitsWindow reports whether j, which has no run, must wait before it is bound.
 func (r *Relay) awaitsWindow(j *job) bool {
 	b := &r.backlog

@@ -197,7 +197,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	case answer.Kind == deviceprotocol.AnswerAck:
 		if sent.sentAt != 0 && !sent.hasAcked && answer.Ack.Record.EntrySeat == seat && j.submission != nil {
 			j.seats[seat].hasAcked = true
-			r.carriers.recordDelivery(seat, sent.sentAt, now)
+			r.carriers.recordDelivery(sent.sentAt, now)
 		}
 		if r.reviewAck(j, seat); j.ack == nil {
 			r.handleAck(j, new(*answer))

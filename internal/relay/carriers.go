@@ -78,8 +78,8 @@ func (c *carriers) isConnected() bool {
 	return slices.ContainsFunc(c.seats[:], func(seat carrier) bool { return seat.isConnected })
 }
 
-// recordDelivery takes the ack of a request that seat has proposed.
-func (c *carriers) recordDelivery(seat record.Owner, sentAt, now time.Duration) {
+// recordDelivery takes an ack from the seat that has proposed its request.
+func (c *carriers) recordDelivery(sentAt, now time.Duration) {
 	// A commit brings many acks with almost the same delay, which would hide the deviation between commits.
 	if now > c.sampledAt {
 		c.sampledAt = now

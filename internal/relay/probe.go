@@ -16,6 +16,8 @@ const (
 	// maxLagSample and lagDivisor keep two rivals that are always first from causing that.
 	maxLagSample = 40 * time.Millisecond
 	lagDivisor   = 8
+	// One part in ackDelayDivisor of the usual time to an ack is no lag, since the answers of busy seats differ by that much.
+	ackDelayDivisor = 3
 	// urgentProbeInterval applies above returnLag.
 	probeInterval       = 500 * time.Millisecond
 	urgentProbeInterval = 50 * time.Millisecond
@@ -75,7 +77,7 @@ func (r *Relay) finishProbe(j *job) {
 	case p.rivalAckAt != 0 && p.ownAckAt == 0:
 		c.ownLag += (maxLagSample - c.ownLag) / lagDivisor
 	case p.rivalAckAt != 0:
-		c.ownLag += (min(max(p.ownAckAt-p.rivalAckAt, 0), maxLagSample) - c.ownLag) / lagDivisor
+		c.ownLag += (min(max(p.ownAckAt-p.rivalAckAt-r.GetAckDelay()/ackDelayDivisor, 0), maxLagSample) - c.ownLag) / lagDivisor
 	case p.ownAckAt != 0:
 		c.ownLag -= c.ownLag / lagDivisor
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// maxQueueWait is the longest wait for a slot with which a worker accepts a run. Beyond it, overload becomes a refusal.
 	maxQueueWait = time.Second
-	// seatLagTimeout is how long a replica waits for its seat to list a run before it asks the relay for the proof.
+	// seatLagTimeout is how long a replica waits for its seat to list a run before it asks the relay for the proof, if credit is short.
 	seatLagTimeout = 250 * time.Millisecond
 	// voteFallbackDelay is how long the relay has to end a job before a replica gives the vote to its own seat.
 	voteFallbackDelay = 250 * time.Millisecond
@@ -295,6 +295,14 @@ func (p *Replica) HandleEnd(now time.Duration, requestDigest record.Digest) {
 	}
 }
 
+// getProofRequestDelay waits long while the owner has most of its credit, since the request burdens a relay that may be overloaded.
+func (p *Replica) getProofRequestDelay(known *replicaRun) time.Duration {
+	if p.credit.debts[known.request.JobID.Device.Owner] < p.credit.limit/4 {
+		return maxLogTimeout
+	}
+	return seatLagTimeout
+}
+
 // HandleTick is due every few tens of milliseconds while the worker has a run.
 func (p *Replica) HandleTick(now time.Duration) {
 	p.runs = slices.DeleteFunc(p.runs, func(known *replicaRun) bool { return p.byDigest[known.requestDigest] != known })
@@ -308,7 +316,7 @@ func (p *Replica) HandleTick(now time.Duration) {
 			}
 		case now >= known.expiresAt:
 			p.HandleRelease(now, known.relay.TLSKey, known.requestDigest)
-		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= p.relay.extendLogTimeout(seatLagTimeout):
+		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= p.getProofRequestDelay(known):
 			known.hasAskedForProof, known.awaitsProof = true, true
 			p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: known.requestDigest}})
 		}

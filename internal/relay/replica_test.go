@@ -196,6 +196,10 @@ func TestUnlistedRunAsksForItsProofAndThenExpires(t *testing.T) {
 	offer := r.newOffer(1, 0, true)
 	r.sendOffer(offer)
 	require.False(t, r.TakeProofRequest(rivalRelay.TLSKey, offer.RequestDigest))
+	r.credit.debts[1] = r.credit.limit/4 - 1
+	r.HandleTick(r.now + maxLogTimeout - 1)
+	require.Empty(t, r.takeEffects())
+	r.credit.debts[1]++
 	r.HandleTick(r.now + seatLagTimeout)
 	require.Equal(t, relayprotocol.PeerProofRequest, r.takeEffects()[0].(SendToPeer).Message.Kind)
 	require.True(t, r.TakeProofRequest(rivalRelay.TLSKey, offer.RequestDigest))

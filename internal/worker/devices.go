@@ -62,6 +62,9 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	submission := relay.Submission{SignedRequest: message.Request, Subscriber: relay.Subscriber{Link: d.channel, Tag: message.Tag}, IsAhead: message.IsAhead}
 	submission.IsAcked = message.Kind == relayprotocol.DeviceResubmit
 	hasRequest := message.Kind == relayprotocol.DeviceSubmit || submission.IsAcked
+	if message.Kind == relayprotocol.DeviceSubmit && len(d.authorizedKeys) > 0 {
+		w.waitForBacklog()
+	}
 	isAuthorized := hasRequest && d.authorizeSubmission(&submission, message.Authorization)
 	if hasRequest && !isAuthorized {
 		d.channel.DelayAfterFailure()
@@ -84,6 +87,29 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	}
 	w.performRelayEffectsLocked()
 	return nil
+}
+
+// waitForBacklog stops a channel while the relay's backlog is full, so that TCP slows its devices. The channels take turns,
+// and each goes on reporting that it is alive.
+func (w *worker) waitForBacklog() {
+	const maxWait = 2 * time.Second
+	if w.isBacklogFull.Load() {
+		select {
+		case <-w.backlogTurns:
+		case <-time.After(maxWait):
+		}
+	}
+}
+
+// reviewBacklogLocked gives the next channel its turn. That one's request causes the next call.
+func (w *worker) reviewBacklogLocked() {
+	isFull := w.relay.IsBacklogFull()
+	if w.isBacklogFull.Store(isFull); !isFull {
+		select {
+		case w.backlogTurns <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // isCutOffLocked reports whether no seat is connected although all have been dialed, as in a partition.

@@ -24,7 +24,11 @@ func (w *worker) addProbe(seat record.Owner, delivery *relayprotocol.Delivery) {
 
 func (w *worker) handleEchoLocked(seat record.Owner, now time.Duration) {
 	link := &w.carriers[seat]
-	if link.probeTime != 0 && w.distance.AddRoundTrip(now-link.probeTime, w.relay.GetAckDelay()) {
+	roundTrip := now - link.probeTime
+	if w.relay.IsBacklogMoving(now) {
+		roundTrip = 0 // Early proofs would lengthen the backlog.
+	}
+	if link.probeTime != 0 && w.distance.AddRoundTrip(roundTrip, w.relay.GetAckDelay()) {
 		for other := range w.carriers {
 			w.carriers[other].queueLocked(relay.SendToSeat{}) // An empty delivery carries the change.
 		}

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -109,6 +110,9 @@ type worker struct {
 	history  history
 	recorder *jobtrace.Recorder
 	verifier *certificate.Verifier
+	// isBacklogFull and backlogTurns serve waitForBacklog.
+	isBacklogFull atomic.Bool
+	backlogTurns  chan struct{}
 	// connectOwnSeat closes ownSeatFound, and connectRivalSeats closes rivalSeatsNeeded.
 	ownSeatFound, rivalSeatsNeeded    chan struct{}
 	connectOwnSeat, connectRivalSeats func()
