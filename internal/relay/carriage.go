@@ -195,7 +195,7 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 	}
 	switch {
 	case answer.Kind == deviceprotocol.AnswerAck:
-		if sent.sentAt != 0 && !sent.hasAcked && answer.Ack.Record.EntrySeat == seat && j.submission != nil {
+		if sent.sentAt != 0 && !sent.hasAcked && answer.Ack.Record.EntrySeat == seat && j.submission != nil && (seat == r.carriers.current || j.ack == nil) {
 			j.seats[seat].hasAcked = true
 			r.carriers.recordDelivery(sent.sentAt, now)
 		}

@@ -18,8 +18,10 @@ const (
 	challengeJobCount = 4
 	// stallInterval spaces the challenges from the third in a row. An honest seat has had one by then, so the log itself is slow.
 	stallInterval = time.Second
-	// returnInterval spaces the returns to the own seat, whose proofs need no verification.
-	returnInterval = time.Second
+	// The relay returns to its own seat, whose proofs need no verification, after minReturnDelay at the earliest. That doubles
+	// whenever it has to leave again within maxReturnDelay, since a seat that is short of cores is timely only without its jobs.
+	minReturnDelay = 500 * time.Millisecond
+	maxReturnDelay = 16 * time.Second
 	// rivalInterval is how long a rival carries the jobs unchallenged. It could otherwise hold them a little longer each time, and so raise the timeout.
 	rivalInterval  = 2 * time.Second
 	failurePenalty = 30 * time.Second
@@ -41,15 +43,18 @@ type carriers struct {
 	isOverdue               bool
 	// challengeCount counts those after timeouts since the last proof.
 	challengeCount int
-	// lead is the challenger that has delivered an ack which the carrier still owes, since leadAt. That is 0 otherwise.
-	lead   record.Owner
-	leadAt time.Duration
-	// leadSentAt is when the carrier got that request.
-	leadSentAt time.Duration
+	lead           lead
 	// ownLag is the mean time by which the own seat's acks follow a rival's.
 	ownLag, probedAt time.Duration
 	probeCount       int
-	returnedAt       time.Duration
+	// returnDueAt is returnDelay after the relay has left its own seat.
+	returnedAt, returnDueAt, returnDelay time.Duration
+}
+
+// lead is an ack that seat has delivered after delay, and that the carrier still owes for a request of sentAt. dueAt is 0 without one.
+type lead struct {
+	seat                 record.Owner
+	sentAt, delay, dueAt time.Duration
 }
 
 type carrier struct {
@@ -92,11 +97,13 @@ func (r *Relay) reviewAck(j *job, seat record.Owner) {
 	c := &r.carriers
 	switch sentAt := j.seats[c.current].sentAt; {
 	case seat == c.current:
-		if c.provenSentAt = max(c.provenSentAt, sentAt); sentAt >= c.leadSentAt {
-			c.leadAt = 0
+		if c.provenSentAt = max(c.provenSentAt, sentAt); sentAt >= c.lead.sentAt {
+			c.lead = lead{}
 		}
-	case j.ack == nil && c.leadAt == 0 && c.isChallenger(seat, &j.seats[seat]):
-		c.lead, c.leadAt, c.leadSentAt = seat, r.now, sentAt
+	case j.ack == nil && c.lead.dueAt == 0 && (c.isChallenger(seat, &j.seats[seat]) || c.current == c.own && j.probe.isAt(seat) && sentAt != 0):
+		// The margin allows for the spread of the seats' answers to one commit. It does not follow the carrier's own delay.
+		delay := r.now - max(sentAt, j.seats[seat].sentAt)
+		c.lead = lead{seat, sentAt, delay, r.now + max(delay/2, minProofTimeout)}
 	}
 }
 
@@ -128,11 +135,14 @@ func (r *Relay) sendToCarrier(j *job) (isNew bool) {
 	return r.sendToSeat(j, c.current)
 }
 
+func (r *Relay) isOwnSeatTimely() bool {
+	return r.carriers.ownLag < returnLag && r.now >= r.carriers.returnDueAt
+}
+
 // returnToOwnSeat precedes each new request.
 func (r *Relay) returnToOwnSeat() {
 	c := &r.carriers
-	if c.current != c.own && c.seats[c.own].isConnected && (c.ownLag < returnLag && r.now-c.returnedAt >= returnInterval || !c.seats[c.current].isConnected) {
-		c.returnedAt = r.now
+	if c.current != c.own && c.seats[c.own].isConnected && (r.isOwnSeatTimely() || !c.seats[c.current].isConnected) {
 		r.changeCarrier(c.own)
 	}
 }
@@ -207,7 +217,7 @@ func (r *Relay) listCandidates(count int, j *job) (candidates []*carrier) {
 	c, start := &r.carriers, int(r.carriers.own)+int(r.Directory.lastID.Index)
 	for offset := range record.OwnerCount {
 		seat := &c.seats[(start+offset)%record.OwnerCount]
-		if seat.isConnected && seat.owner != c.current && (seat.owner != c.own || c.ownLag < returnLag) && (j == nil || j.seats[seat.owner] == subscription{}) {
+		if seat.isConnected && seat.owner != c.current && (seat.owner != c.own || r.isOwnSeatTimely()) && (j == nil || j.seats[seat.owner] == subscription{}) {
 			candidates = append(candidates, seat)
 		}
 	}
@@ -227,10 +237,11 @@ func (r *Relay) reviewProof(seat record.Owner, sent *subscription) {
 	}
 }
 
-// reviewLead allows for the spread of the seats' answers to one commit.
+// reviewLead also forgets what the old carrier has added to the timeout.
 func (r *Relay) reviewLead() {
-	if c := &r.carriers; c.leadAt != 0 && r.now-c.leadAt >= c.proofDelay.getTimeout()/4 && c.seats[c.lead].isConnected {
-		r.promoteChallenger(c.lead)
+	if c := &r.carriers; c.lead.dueAt != 0 && r.now >= c.lead.dueAt && c.seats[c.lead.seat].isConnected {
+		c.proofDelay.mean, c.proofDelay.deviation = min(c.proofDelay.mean, c.lead.delay), min(c.proofDelay.deviation, c.lead.delay/2)
+		r.promoteChallenger(c.lead.seat)
 	}
 }
 
@@ -241,15 +252,20 @@ func (r *Relay) promoteChallenger(seat record.Owner) {
 		c.seats[c.current].turnAt = r.now + failurePenalty
 	}
 	if c.current == c.own {
-		c.ownLag = max(c.ownLag, maxOwnLag)
+		if c.returnDelay = min(2*c.returnDelay, maxReturnDelay); c.returnDelay == 0 || r.now-c.returnedAt >= maxReturnDelay {
+			c.returnDelay = minReturnDelay
+		}
+		c.ownLag, c.returnDueAt = max(c.ownLag, maxOwnLag), r.now+c.returnDelay
 	}
 	r.changeCarrier(seat)
 }
 
 // changeCarrier gives seat every request without an ack, so that it can take the later ones. The old carrier keeps what it has, and may still answer.
 func (r *Relay) changeCarrier(seat record.Owner) {
-	r.carriers.current, r.carriers.changedAt, r.carriers.leadAt = seat, r.now, 0
-	r.stats.CarrierChanges++
+	r.carriers.current, r.carriers.changedAt, r.carriers.lead = seat, r.now, lead{}
+	if r.stats.CarrierChanges++; seat == r.carriers.own {
+		r.carriers.returnedAt = r.now
+	}
 	for _, j := range r.listJobs(func(j *job) bool { return j.proofDueAt != 0 }) {
 		if r.sendToSeat(j, seat) {
 			r.awaitProof(j)

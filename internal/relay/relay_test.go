@@ -304,6 +304,26 @@ func TestRelayLeavesAnOwnSeatThatIsSteadilySlow(t *testing.T) {
 	})
 }
 
+// The own seat proposes in time, but applies the log ever later while it carries the jobs, and recovers otherwise.
+func TestRelayLeavesAnOwnSeatThatFallsBehindAndReturnsRarely(t *testing.T) {
+	forEachSeed(t, func(p *port) {
+		for step := range 2000 {
+			p.schedule(time.Duration(step)*10*time.Millisecond, func() {
+				if own := &p.seats[0]; p.relay.carriers.current == 0 {
+					own.answerDelay += time.Millisecond
+				} else {
+					own.answerDelay = 0
+				}
+			})
+		}
+		p.submitSteadily(5 * jobCount)
+		latencies := p.runUntilIdle()
+		require.Len(t, latencies, 5*jobCount)
+		require.Less(t, latencies[len(latencies)*8/10], maxTimelyLatency)
+		require.Less(t, latencies[len(latencies)-1], 150*time.Millisecond)
+	})
+}
+
 func TestRivalCarrierCannotRaiseItsDelayStepByStep(t *testing.T) {
 	forEachSeed(t, func(p *port) {
 		p.seats[0].isSilent = true
