@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -34,4 +35,27 @@ func TestCanceledRequestDoesNotRefuseTheOneThatFollowsItsRepetitionElsewhere(t *
 	p.heads["a"] = 1
 	p.submit("a", 0)
 	require.Len(t, p.runUntilIdle(), 1)
+}
+
+func TestLateDenialOfACanceledRequestRefusesNoLaterOne(t *testing.T) {
+	p := newPort(t, 1)
+	for seat := range p.seats {
+		p.seats[seat].isSilent = true
+	}
+	canceled := p.submit("a", 0)
+	p.schedule(runDuration, func() {
+		require.NotZero(t, p.countSubmissions())
+		p.relay.Cancel(p.now, canceled.Subscriber)
+	})
+	var later *modelJob
+	p.schedule(batchLifetime+runDuration, func() {
+		require.False(t, p.relay.HasJob(canceled.RequestDigest))
+		for seat := range p.seats {
+			p.seats[seat].isSilent = false
+		}
+		p.heads["a"] = 1 // Another relay has logged it.
+		later = p.submit("a", 0)
+	})
+	p.runUntilIdle()
+	require.Contains(t, later.answers, deviceprotocol.AnswerOutcome)
 }

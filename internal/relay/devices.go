@@ -161,7 +161,6 @@ func (r *Relay) Cancel(now time.Duration, subscriber Subscriber) {
 		r.now, j.Subscriber = now, Subscriber{}
 		if delete(r.bySubscriber, subscriber); !j.isSent {
 			r.denyJob(j, newRefusal(retryAfterMs, "an earlier request was canceled"))
-			delete(r.refusals, j.getDevice()) // The device knows, and may repeat this request at another relay.
 		}
 	}
 }
@@ -222,7 +221,10 @@ func (r *Relay) denyJob(j *job, answer deviceprotocol.Answer) {
 		}
 	}
 	r.removeUnsent(device, start, len(r.unsent[device]))
-	r.refusals[device] = refusal{j.serial, max(sequence, r.refusals[device].sequence), later}
+	// A device that has canceled j or disconnected has no request in flight behind it, and may repeat j at another relay.
+	if j.Subscriber.Link != nil {
+		r.refusals[device] = refusal{j.serial, max(sequence, r.refusals[device].sequence), later}
+	}
 }
 
 func (r *Relay) answerDevice(j *job, answer deviceprotocol.Answer) {
