@@ -13,6 +13,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [revocation](revocation.md) | Revoking a worker or device while its owner's seat is down. |
 | [fallback](fallback.md) | What the seats no longer do for a job, the budget of a job without a relay, and how a seat confirms and steers its relays' jobs. |
 | [relays](relays.md) | Taking the owner's seat off a job's path. |
+| [counters](counters.md) | Replacing the log's estimates with a window, pending runs and counts of missed votes. |
 | [relay-hedging](relay-hedging.md) | Hedges, delays and refusals at the relay; a seventh of the port and the hard cases on that path. |
 | [busy-device](busy-device.md) | One device over several relays, and the requests that wait in the log for their predecessors. |
 | [whole-port](whole-port.md) | The relay path on 247 machines: a collapse, its causes, and a cheaper stand-in. |

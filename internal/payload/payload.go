@@ -17,7 +17,7 @@ import (
 )
 
 // version is the first byte of a payload.
-const version = 6
+const version = 7
 
 // Limits on the entries of one payload.
 const (
@@ -30,9 +30,6 @@ const (
 	MaxEvidence       = 4
 	MaxAttestations   = 32
 )
-
-// MaxInputPendingMs limits InputReport.DurationMs. The scheduler treats a longer duration as this one.
-const MaxInputPendingMs = 20_000
 
 // Enrollment is a compare-and-set of a principal's key. A payload can be delivered late or twice,
 // and must not then undo a later enrollment or revocation.
@@ -54,9 +51,6 @@ type Submission struct {
 	// DeviceKey makes the signature check stateless. The scheduler compares it with the enrolled key.
 	DeviceKey record.PublicKey
 	Proposal  placement.Proposal
-	// HeadStartMs is 0 unless the device uploads before its ack. Then it is how long the entry seat's
-	// recent requests took to their commit.
-	HeadStartMs uint16
 	// IsAhead, which only a RelayBatch encodes, is whether another relay may still be sending an earlier request of the device.
 	IsAhead bool
 }
@@ -66,7 +60,6 @@ func (s *Submission) Code(c *codec.Codec) {
 	s.SignedRequest.Code(c)
 	s.DeviceKey.Code(c)
 	s.Proposal.Code(c)
-	c.Uint16(&s.HeadStartMs)
 }
 
 // Decline says that one of the author's workers will not run a job that it was assigned.
@@ -91,7 +84,7 @@ func (d *Decline) codeVersion1(c *codec.Codec) {
 // InputState says why a worker has no output for a job.
 type InputState uint8
 
-// The input states. InputPresent and InputPresentWithoutKernel only select the label of a failure.
+// The input states.
 const (
 	// InputPending means that the worker waits for the input.
 	InputPending InputState = iota
@@ -99,39 +92,23 @@ const (
 	InputPresent
 	// InputPresentWithoutKernel is the same, for a worker without the job's kernel version.
 	InputPresentWithoutKernel
-	// InputLateAtReplica means that InputReport.Replica gets the input only now, through no fault of its own. That run's timers restart.
-	InputLateAtReplica
 )
 
 // Code codes the state as one byte.
 func (s *InputState) Code(c *codec.Codec) {
-	codec.Enum(c, "input state", s, InputPending, InputLateAtReplica)
+	codec.Enum(c, "input state", s, InputPending, InputPresentWithoutKernel)
 }
 
-// InputReport is a report on a job's input. None moves the deadline. InputPending and InputLateAtReplica count only from the
-// device's owner.
-//
-// With InputPending, the job's timers restart as if its input reached the relay DurationMs from now, and it is no
-// load. DurationMs 0 reports that the input is there. After that report or a vote, further ones are ignored.
+// InputReport is a report on the input of a job that is close to its deadline. It only selects the label of a failure.
 type InputReport struct {
 	RequestDigest record.Digest
-	DurationMs    uint16
 	State         InputState
-	// Replica is present with InputLateAtReplica.
-	Replica record.Owner
 }
 
 // Code lists the fields.
 func (r *InputReport) Code(c *codec.Codec) {
-	r.codeVersion1(c)
-	if r.State.Code(c); r.State == InputLateAtReplica {
-		r.Replica.Code(c)
-	}
-}
-
-func (r *InputReport) codeVersion1(c *codec.Codec) {
 	r.RequestDigest.Code(c)
-	c.Uint16(&r.DurationMs)
+	r.State.Code(c)
 }
 
 // WorkerState says whether a worker takes work.

@@ -25,7 +25,7 @@ func newPayload(submissionCount int) *payload.Payload {
 		WorkerStatuses: []payload.WorkerStatus{{Worker: worker, Address: "127.0.0.1:1", Slots: 4, State: payload.WorkerUp}},
 		Votes:          signVotes(3),
 		Declines:       []payload.Decline{{Worker: worker}},
-		InputReports:   []payload.InputReport{{DurationMs: 500}},
+		InputReports:   []payload.InputReport{{State: payload.InputPresent}},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks}},
 	}
 	for index := range submissionCount {

@@ -6,7 +6,7 @@ import (
 )
 
 // DecodeStored is Decode for a payload in a WAL, which may have version 1 or 2. The votes of those have no
-// signature, and their attestations are not read.
+// signature, their input reports no state, and their attestations are not read.
 func DecodeStored(data []byte) (*Payload, error) {
 	if len(data) == 0 || data[0] == version {
 		return Decode(data)
@@ -22,9 +22,9 @@ func DecodeStored(data []byte) (*Payload, error) {
 func (p *Payload) decodeReleased(c *codec.Codec) {
 	var layoutVersion uint8
 	codec.Enum(c, "payload version", &layoutVersion, 1, 2)
-	codeDecline, codeInputReport, codeStatus := (*Decline).codeVersion1, (*InputReport).codeVersion1, (*WorkerStatus).codeVersion1
+	codeDecline, codeStatus := (*Decline).codeVersion1, (*WorkerStatus).codeVersion1
 	if layoutVersion == 2 {
-		codeDecline, codeInputReport, codeStatus = (*Decline).Code, (*InputReport).Code, (*WorkerStatus).codeVersion2
+		codeDecline, codeStatus = (*Decline).Code, (*WorkerStatus).codeVersion2
 	}
 	var batch *record.VoteBatch
 	codec.List(c, "enrollments", &p.Enrollments, MaxEnrollments, (*Enrollment).Code)
@@ -35,7 +35,20 @@ func (p *Payload) decodeReleased(c *codec.Codec) {
 		}
 	}
 	codec.List(c, "declines", &p.Declines, MaxDeclines, codeDecline)
-	codec.List(c, "input reports", &p.InputReports, MaxInputReports, codeInputReport)
-	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, (*Submission).Code)
+	codec.List(c, "input reports", &p.InputReports, MaxInputReports, func(r *InputReport, c *codec.Codec) {
+		const lateAtReplica = 3
+		var state uint8
+		r.RequestDigest.Code(c)
+		if c.Uint16(new(uint16)); layoutVersion == 2 { // The expected delay.
+			c.Uint8(&state)
+		}
+		if state == lateAtReplica {
+			new(record.Owner).Code(c)
+		}
+	})
+	codec.List(c, "submissions", &p.Submissions, MaxSubmissions, func(s *Submission, c *codec.Codec) {
+		s.Code(c)
+		c.Uint16(new(uint16)) // The head start.
+	})
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 }

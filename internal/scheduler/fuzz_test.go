@@ -78,13 +78,12 @@ func (r *scriptRunner) drawBlock() scheduler.Block {
 		if r.drawBelow(2) == 1 {
 			author = submission.Request.JobID.Device.Owner
 		}
-		submission.HeadStartMs = []uint16{0, 1, 20, 400, math.MaxUint16}[r.drawBelow(5)]
 		submission.Proposal.RelayIndex = uint16(r.drawBelow(3))
 		entries.Submissions = []payload.Submission{submission}
 	case 2:
 		entries.Declines = []payload.Decline{{RequestDigest: r.drawDigest(), Worker: id}}
 	case 3:
-		entries.InputReports = []payload.InputReport{{RequestDigest: r.drawDigest(), DurationMs: uint16(r.drawBelow(4) * 1000), State: payload.InputState(max(r.drawBelow(7)-3, 0)), Replica: r.drawOwner()}}
+		entries.InputReports = []payload.InputReport{{RequestDigest: r.drawDigest(), State: payload.InputState(r.drawBelow(3))}}
 	case 4:
 		entries.WorkerStatuses = []payload.WorkerStatus{newStatus(id, payload.WorkerState(r.drawBelow(5)%3), r.drawBelow(4))}
 		entries.WorkerStatuses[0].SlowdownPercent = []uint16{0, 0, 150, 400, math.MaxUint16}[r.drawBelow(5)]
@@ -207,7 +206,7 @@ func FuzzApplyPayload(f *testing.F) {
 		WorkerStatuses: []payload.WorkerStatus{newStatus(record.WorkerID{}, payload.WorkerDraining, 1)},
 		Votes:          c.signVote(record.WorkerID{}, digest, correctOutput),
 		Declines:       []payload.Decline{{RequestDigest: digest}},
-		InputReports:   []payload.InputReport{{RequestDigest: digest, DurationMs: 100}},
+		InputReports:   []payload.InputReport{{RequestDigest: digest, State: payload.InputPresent}},
 		Submissions:    []payload.Submission{c.signRequest(0, c.newRequest(0), listFirstWorkers(0, 1, 2)...)},
 		Evidence:       []record.Evidence{{Kind: record.EvidenceConflictingBlocks, Blocks: make([]record.SignedBlockHeader, 2)}},
 	}).Append(nil))

@@ -53,7 +53,7 @@ func TestTwoOwnersThatNeverVoteFailNoLongJob(t *testing.T) {
 	t.Parallel()
 	const slots, costMs = 10, 8000
 	var failureCount, offeredCount int
-	for seed := range uint64(8) {
+	for seed := range uint64(24) {
 		s := newLongJobScenario(slots, costMs, 80_000)
 		s.seed, s.faults = seed, []fault{{behavior: withhold, owners: attackers}}
 		s.getCostMs = func(*rand.Rand) int { return costMs }

@@ -166,7 +166,7 @@ func (s *Scheduler) applyDeclinesAndInputReports(block *blockState) {
 		}
 	}
 	for _, report := range entries.InputReports {
-		if j := s.jobs.table.byDigest[report.RequestDigest]; j != nil && report.State != payload.InputLateAtReplica && (block.Author == j.DeviceOwner || !j.isUnassigned(block.Author)) {
+		if j := s.jobs.table.byDigest[report.RequestDigest]; j != nil && (block.Author == j.DeviceOwner || !j.isUnassigned(block.Author)) {
 			j.inputStates[block.Author] = max(j.inputStates[block.Author], report.State)
 		}
 	}

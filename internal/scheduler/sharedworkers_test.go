@@ -13,14 +13,14 @@ import (
 
 // countJobsOnSharedWorkers returns how many of 25 jobs of each owner are admitted at once. Each owner's worker with
 // index i offers the kernels whose indexes are in kernelsByWorker[i]. The owners use the kernelCount kernels in turn.
-func countJobsOnSharedWorkers(t *testing.T, kernelCount int, kernelsByWorker [][]int, observers ...observer) int {
+func countJobsOnSharedWorkers(t *testing.T, kernelCount int, kernelsByWorker [][]int) int {
 	const workerCount, costMs, slotCount = 42, 2000, 2
 	kernels := make([]manifest.Kernel, kernelCount)
 	for index := range kernels {
 		kernels[index] = userKernel
 		kernels[index].Name, kernels[index].Digest, kernels[index].MaxCostMs = fmt.Sprint("custom-", index), record.Digest{1, byte(index)}, costMs
 	}
-	c := newEditedCluster(t, workerCount, slotCount, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernels...) }, observers...)
+	c := newEditedCluster(t, workerCount, slotCount, 7, func(definition *manifest.Definition) { definition.Kernels = append(definition.Kernels, kernels...) })
 	for owner := range record.Owner(record.OwnerCount) {
 		for workerIndex, kernelIndexes := range kernelsByWorker {
 			status := newStatus(record.WorkerID{Owner: owner, Index: uint16(workerIndex)}, payload.WorkerUp, slotCount)

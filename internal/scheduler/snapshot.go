@@ -16,7 +16,7 @@ import (
 const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
-	minSnapshotVersion = 42
+	minSnapshotVersion = 43
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.

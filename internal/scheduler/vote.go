@@ -102,7 +102,7 @@ func (t *tracker) endJob(j *job, outcome *record.Outcome) {
 func (t *tracker) markLate(j *job, r *run) {
 	if r.verdict == verdictNone && !r.isShadow && j.KernelDigest == nil {
 		r.verdict = verdictLate
-		t.standing.CountLate(j.DeviceOwner, r.worker.GetOwner())
+		t.standing.CountLate(j.DeviceOwner, r.worker.GetOwner(), j.CostMs)
 	}
 }
 

@@ -7,10 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker"
-	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -80,7 +78,7 @@ func TestRelayFeedsOnlyTheForwarder(t *testing.T) {
 	})
 }
 
-func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
+func TestRelayBypassesFaultyForwarder(t *testing.T) {
 	t.Parallel()
 	for name, filter := range map[string]inputFilter{
 		"offer without bytes": withholdInput,
@@ -89,17 +87,10 @@ func TestRelayBypassesFaultyForwarderAndExcusesTheReceiver(t *testing.T) {
 		"corrupt half":        func(input []byte) []byte { return corruptInput(input[:len(input)/2]) },
 	} {
 		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
-			fleet, j, d, receiver := submitThroughLiars(t, filter)
+			fleet, j, d, _ := submitThroughLiars(t, filter)
 			d.Resume()
 			j.requireOutputs(fleet...)
 			require.EqualValues(t, 1, fleet[0].GetStats().Relay.Bypasses)
-			for _, report := range fleet[0].listReports(j, seatlink.ReportInput) {
-				if report.InputState == payload.InputLateAtReplica {
-					require.Equal(t, receiver.Endpoint.Worker.Owner, report.Replica)
-					return
-				}
-			}
-			require.Equal(t, "corrupt last byte", name, "only a complaint can precede the end of the upload, and then needs no excuse")
 		})
 	}
 }

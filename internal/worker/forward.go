@@ -89,9 +89,7 @@ func (w *worker) startFeedLocked(t *task, feed relay.Feed) {
 	if p := t.findPush(feed.Replica.TLSKey); p == nil || p.source == nil {
 		w.stopFeedLocked(t, feed.Replica.TLSKey)
 	}
-	if t.feeds = append(t.feeds, feed); feed.IsBypass {
-		w.reportLateReplicaLocked(t, feed.Replica.Worker.Owner)
-	}
+	t.feeds = append(t.feeds, feed)
 	w.forwardInputLocked(t)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,35 +93,25 @@ func TestChainStreamsDuringSlowUpload(t *testing.T) {
 		request := j.newUpload(fleet[0])
 		request.Progress = func(receivedBytes int) { progress.Store(int64(receivedBytes)) }
 		result := d.startPausedUpload(request)
-		workertest.WaitUntil(t, "replicas have a part, the device has progress and the log knows", func() bool {
+		workertest.WaitUntil(t, "replicas have a part, and the device has progress", func() bool {
 			return fleet[1].GetStats().InputBytesReceived > 0 && fleet[2].GetStats().InputBytesReceived > 0 &&
-				progress.Load() > 0 && len(fleet[0].listReports(j, seatlink.ReportInput)) > 0
+				progress.Load() > 0
 		})
 		require.Less(t, progress.Load(), int64(streamedBytes/2))
-		require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
 		d.Resume()
 		require.NoError(t, <-result)
 		require.EqualValues(t, streamedBytes, progress.Load())
 		j.requireOutputs(fleet...)
-		workertest.WaitUntil(t, "arrival is reported", func() bool {
-			inputReports := fleet[0].listReports(j, seatlink.ReportInput)
-			return inputReports[len(inputReports)-1].PendingMs == 0
-		})
-		require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput))
 	})
 }
 
-func TestLateInlineInputRestartsTimers(t *testing.T) {
+func TestLateInlineInputReachesReplicasThatHavePulled(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet, d := startFleet(t, 3), newDevice(t)
 		j := newJob(0, upload.MaxInlineBytes, fleet[0], fleet...).assignTo(fleet...)
 		workertest.WaitUntil(t, "replica has pulled twice, which takes 450 ms", func() bool { return fleet[1].GetStats().Pulls > 1 })
 		d.requireUpload(j, fleet[0])
 		j.requireOutputs(fleet...)
-		reports := fleet[0].listReports(j, seatlink.ReportInput)
-		require.Len(t, reports, 2)
-		require.Zero(t, reports[1].PendingMs)
-		require.Empty(t, fleet[1].listReports(j, seatlink.ReportInput), "only the device's owner reports on an input")
 	})
 }
 
@@ -130,8 +121,7 @@ func TestOfferWithoutBytesIsALateInput(t *testing.T) {
 		j := newJob(0, upload.MaxInlineBytes+1, fleet[0], fleet...).assignTo(fleet...)
 		newPeer(t, testconsortium.DeriveKey("unknown")).startStalledPush(j, fleet[0])
 		fleet[0].waitForMemory(len(j.input))
-		require.EqualValues(t, 20_000, fleet[0].waitForReport(j, seatlink.ReportInput).PendingMs)
-		require.Len(t, fleet[0].listReports(j, seatlink.ReportInput), 1)
+		time.Sleep(200 * time.Millisecond)
 		require.Zero(t, fleet[0].GetStats().ActiveRuns)
 	})
 }

@@ -25,7 +25,7 @@ func (w *worker) storeInputLocked(t *task, buffer *upload.Buffer, offer *upload.
 	}
 	w.forwardInputLocked(t)
 	if t.isRelay(w.publicKey) {
-		w.reportArrivalLocked(t)
+		w.queueArrivalLocked(t)
 	}
 	if t.Runs && t.state == runNotStarted {
 		w.queueRunLocked(t)

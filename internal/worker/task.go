@@ -50,8 +50,6 @@ type task struct {
 	inherited bool
 	// declined stops the pulls. The task still runs if its input arrives.
 	declined bool
-	// isReportedPending is whether the log was told that this relay lacks the input.
-	isReportedPending bool
 
 	// input is verified, and charged to the device's owner. The task has one reference.
 	input             *upload.Buffer
@@ -76,7 +74,7 @@ type task struct {
 
 	// kernelFault is how a user's kernel failed the run, or 0.
 	kernelFault record.Status
-	// lacksKernel and causeReported serve reportCauseLocked.
+	// lacksKernel and causeReported serve reportInputLocked.
 	lacksKernel, causeReported bool
 }
 

@@ -127,7 +127,7 @@ func (t *seat) publishTasks(result *scheduler.Result) {
 }
 
 func (t *seat) queueReport(l *workerLink, report *seatlink.Report) {
-	switch mayVote, isOpen := l.mayVote[report.RequestDigest]; {
+	switch mayVote := l.mayVote[report.RequestDigest]; {
 	case report.Kind == seatlink.ReportOutput && mayVote:
 		l.mayVote[report.RequestDigest] = false
 		t.simulation.counters["VotesAtOwnSeat"]++
@@ -139,8 +139,6 @@ func (t *seat) queueReport(l *workerLink, report *seatlink.Report) {
 		t.mempool.QueueReports(t.repeatVotes([]payload.Vote{vote}), nil, nil)
 	case report.Kind == seatlink.ReportDecline && mayVote:
 		t.mempool.QueueReports(nil, []payload.Decline{{RequestDigest: report.RequestDigest, Worker: l.id}}, nil)
-	case report.Kind == seatlink.ReportInput && isOpen:
-		t.mempool.QueueReports(nil, nil, []payload.InputReport{{RequestDigest: report.RequestDigest, DurationMs: report.PendingMs, State: report.InputState, Replica: report.Replica}})
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -107,10 +106,6 @@ func (w *worker) verifyTransfer(t *task, x *transfer, isForwarded bool) {
 	}
 	t.input, t.arriving, t.noForward = &x.received, nil, x.noForward
 	s.checker.observeInput(w, t)
-	if t.isRelay(w.publicKey) && (t.isReportedPending || t.isInherited) {
-		t.isReportedPending = false
-		w.seat.send(&seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest})
-	}
 	w.queueRun(t)
 	w.replica.HandleInput(now, t.RequestDigest)
 	w.relay.HandleInput(now, t.RequestDigest)
@@ -177,9 +172,7 @@ func (w *worker) startFeed(t *task, feed relay.Feed) {
 	if p := t.findPush(feed.Replica.TLSKey); p == nil || p.isFinished {
 		t.stopFeed(feed.Replica.TLSKey)
 	}
-	if t.feeds = append(t.feeds, feed); feed.IsBypass && t.input != nil {
-		w.seat.send(&seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, InputState: payload.InputLateAtReplica, Replica: feed.Replica.Worker.Owner})
-	}
+	t.feeds = append(t.feeds, feed)
 	w.forwardInput(t)
 }
 

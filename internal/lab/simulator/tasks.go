@@ -15,17 +15,14 @@ import (
 
 // This file holds a worker's tasks and runs. The fields and methods are those of package worker.
 
-// pendingReportAge is that of package worker.
-const pendingReportAge = 120 * time.Millisecond
-
 type task struct {
 	seatlink.Task
-	assignedAt, keptUntil       time.Duration
-	isListed, hasUnlistedRun    bool
-	isInherited, isDeclined     bool
-	isReportedPending, hasEnded bool
-	offeringRelay               *record.Endpoint
-	channel                     *channel
+	assignedAt, keptUntil    time.Duration
+	isListed, hasUnlistedRun bool
+	isInherited, isDeclined  bool
+	hasEnded                 bool
+	offeringRelay            *record.Endpoint
+	channel                  *channel
 	inputState
 
 	// run is nil unless the task waits for a slot or has one. vote is nil until a run has succeeded.
@@ -69,10 +66,6 @@ func (w *worker) scheduleHeartbeat() {
 	w.schedule(seatlink.HeartbeatInterval, func() {
 		w.replica.RecordTimerDelay(w.getUptime() - dueAt)
 		for _, t := range slices.Clone(w.tasks) {
-			if t.isListed && t.input == nil && t.keptUntil == 0 && !t.isReportedPending && !t.isInherited && t.isRelay(w.publicKey) && w.getUptime()-t.assignedAt >= pendingReportAge {
-				t.isReportedPending = true
-				w.seat.send(&seatlink.Report{Kind: seatlink.ReportInput, RequestDigest: t.RequestDigest, PendingMs: payload.MaxInputPendingMs})
-			}
 			if w.pullInput(t); t.keptUntil != 0 {
 				w.reviewUnlistedTask(t)
 			}

@@ -10,8 +10,8 @@ const (
 	// minBurstCostMs. The latter covers random arrivals, whose excess does not shrink with the fleet.
 	burstMs        = 250
 	minBurstCostMs = 16_000
-	// An owner that has had less than behindPercent of its share certified goes before those with a backlog.
-	behindPercent = 92
+	// A best-effort owner that has had less than behindPercent of its share certified has twice its weight.
+	behindPercent = 95
 	// penaltyDurationMs is how long an owner loses its guarantee.
 	penaltyDurationMs = 60_000
 	// maxFloodMs lets a backlog drain that has formed behind a slow seat.
@@ -26,8 +26,14 @@ const (
 // GetWorkerWeight returns the weight by which the workers of workerOwner give their slots to the runs of deviceOwner.
 func (a *Accounts) GetWorkerWeight(deviceOwner, workerOwner record.Owner) uint32 {
 	weight := a.Owners[deviceOwner].Weight
-	if deviceOwner == workerOwner && a.Owners[deviceOwner].GetClass() >= priority.BestEffort {
+	if a.Owners[deviceOwner].GetClass() < priority.BestEffort {
+		return uint32(weight)
+	}
+	if deviceOwner == workerOwner {
 		weight *= ownWorkerFactor
+	}
+	if a.Owners[deviceOwner].isBehind {
+		weight *= 2
 	}
 	return uint32(weight)
 }
@@ -106,7 +112,7 @@ func (a *Account) GetClass() priority.Class {
 	case a.IsSuspect:
 	case a.isWithinShare():
 		return priority.Guaranteed
-	case !a.exceedsSlots(a.fairSlots), a.isBehind && a.backlogMicros <= a.getBurstMicros():
+	case !a.exceedsSlots(a.fairSlots):
 		return priority.Borrowed
 	}
 	return priority.BestEffort

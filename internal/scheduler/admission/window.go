@@ -60,10 +60,15 @@ func (a *Accounts) Fits(query *Query) bool {
 	if a.Capacity.OwnerSlots <= smallOwnerSlots {
 		demandMicros = min(demandMicros, smallDemandMicros+a.certifiedMicros/3)
 	}
+	// A penalized owner keeps half of its share of the bytes and the jobs, since those delay no run.
+	slots, jobCount := a.Capacity.Slots, a.Capacity.Slots+baseJobCount
+	if account.isPenalized {
+		slots, jobCount = slots*penalizedDivisor/2, jobCount*penalizedDivisor/2
+	}
 	return a.Capacity.OwnerSlots > 0 && (!a.IsSlow(query.Owner) || a.fitsSharedCores(query, own, total)) &&
 		fits(demandMicros, query.Job.DemandMicros, query.Device.DemandMicros, own.DemandMicros, total.DemandMicros) &&
-		fits(a.Capacity.Slots*inputBytesPerSlot, query.Job.InputBytes, query.Device.InputBytes, own.InputBytes, total.InputBytes) &&
-		fits(a.Capacity.Slots+baseJobCount, 1, query.Device.JobCount, own.JobCount, total.JobCount)
+		fits(slots*inputBytesPerSlot, query.Job.InputBytes, query.Device.InputBytes, own.InputBytes, total.InputBytes) &&
+		fits(jobCount, 1, query.Device.JobCount, own.JobCount, total.JobCount)
 }
 
 // IsSlow reports whether the workers seem to share cores. A worker cannot tell that from jobs whose costs are too low, so the

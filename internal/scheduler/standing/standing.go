@@ -13,12 +13,15 @@ import (
 )
 
 const (
-	// MissScore is that of a missed run. A score is the mean over the runs of about half a second, and at least minScoreRunCount.
-	// It also decays with scoreDecaySeconds.
+	// MissScore is that of a missed run. A score is the mean over the runs of about half a second, and of at least minScoreCostMs, weighted
+	// by their cost. So withholding only the costliest runs gains nothing. A score also decays with scoreDecaySeconds.
 	MissScore         = 4_000_000
-	minScoreRunCount  = 24
+	minScoreCostMs    = 6000
 	scoreDecaySeconds = 60
-	// lateScore is that of a run whose job was certified without it. It is below the excess that makes a suspect.
+	// A run weighs at least minWeightMs, and at most one part in minRunCount, so that a single one makes no suspect.
+	minWeightMs = 250
+	minRunCount = 8
+	// lateScore is that of a late run. It is below the excess that makes a suspect.
 	lateScore = 400_000
 	// From an excess over twice the row's median of minExcessMs, placement avoids an owner. From suspectExcessMs it is suspect.
 	minExcessMs     = 20
@@ -36,14 +39,16 @@ const (
 
 // cell holds the runs of one device owner on the workers of one owner.
 type cell struct {
-	// runCount halves in each second.
-	score, runCount           int64
+	// recentMs is the weight of the samples, and halves in each second.
+	score, recentMs           int64
 	votedMicros, missedMicros int64
 }
 
-func (c *cell) addSample(score int64) {
-	c.runCount++
-	c.score += (score - c.score) / max(c.runCount/4, minScoreRunCount)
+func (c *cell) addSample(score, costMs int64) {
+	weightMs := max(costMs, minWeightMs)
+	c.recentMs += weightMs
+	windowMs := max(c.recentMs/4, minScoreCostMs)
+	c.score += (score - c.score) * min(weightMs, windowMs/minRunCount) / windowMs
 }
 
 // column holds the counters of one worker owner.
@@ -68,7 +73,7 @@ func (m *Matrix) Code(c *codec.Codec) {
 		column := &m.columns[owner]
 		for index := range column.cells {
 			c.Int64(&column.cells[index].score)
-			c.Int64(&column.cells[index].runCount)
+			c.Int64(&column.cells[index].recentMs)
 			c.Int64(&column.cells[index].votedMicros)
 			c.Int64(&column.cells[index].missedMicros)
 		}
@@ -81,19 +86,19 @@ func (m *Matrix) Code(c *codec.Codec) {
 func (m *Matrix) CountVote(deviceOwner, workerOwner record.Owner, costMs int64, isLate bool) {
 	counters := &m.columns[workerOwner].cells[deviceOwner]
 	if counters.votedMicros += costMs * 1000; !isLate {
-		counters.addSample(0)
+		counters.addSample(0, costMs)
 	}
 }
 
-// CountLate adds a run whose job was certified without it.
-func (m *Matrix) CountLate(deviceOwner, workerOwner record.Owner) {
-	m.columns[workerOwner].cells[deviceOwner].addSample(lateScore)
+// CountLate adds a run that is overdue, or whose job was certified without it.
+func (m *Matrix) CountLate(deviceOwner, workerOwner record.Owner, costMs int64) {
+	m.columns[workerOwner].cells[deviceOwner].addSample(lateScore, costMs)
 }
 
 // CountMiss adds a run of costMs whose vote is no longer expected.
 func (m *Matrix) CountMiss(deviceOwner, workerOwner record.Owner, costMs int64) {
 	counters := &m.columns[workerOwner].cells[deviceOwner]
-	counters.addSample(MissScore)
+	counters.addSample(MissScore, costMs)
 	counters.missedMicros += costMs * 1000
 }
 
@@ -142,7 +147,7 @@ func (m *Matrix) AdvanceSecond() {
 			// One slot's work in the window counts as delivered, so that a few misses among few runs cost little.
 			missedMs, votedMs := missWeight*counters.missedMicros/1000, counters.votedMicros/1000+deliverySeconds*1000
 			losses[index] = fullLoss * missedMs / (missedMs + votedMs)
-			counters.score, counters.runCount = counters.score-counters.score/scoreDecaySeconds, counters.runCount/2
+			counters.score, counters.recentMs = counters.score-counters.score/scoreDecaySeconds, counters.recentMs/2
 			counters.votedMicros -= counters.votedMicros / deliverySeconds
 			counters.missedMicros -= counters.missedMicros / deliverySeconds
 		}

@@ -53,7 +53,7 @@ func TestTimeReleasesASuspect(t *testing.T) {
 func TestLateVotesMakeNoSuspect(t *testing.T) {
 	var m standing.Matrix
 	for range 1000 {
-		m.CountLate(0, 1)
+		m.CountLate(0, 1, 250)
 	}
 	m.Update()
 	require.Positive(t, m.ExcessesMs[0][1])
@@ -88,4 +88,17 @@ func TestMissedWorkLowersTheWeightOverMinutes(t *testing.T) {
 func TestTwoDeviceOwnersCannotLowerAWeight(t *testing.T) {
 	require.EqualValues(t, 100, computeKeptPercent(600, 100, record.MaxFaultyOwners))
 	require.Less(t, computeKeptPercent(600, 100, record.MaxFaultyOwners+1), int64(5))
+}
+
+// The costliest twentieth of the runs has over a quarter of the cost.
+func TestWithholdingOnlyCostlyRunsMakesASuspect(t *testing.T) {
+	var m standing.Matrix
+	for range 50 {
+		m.CountMiss(0, 1, 1500)
+		for range 19 {
+			m.CountVote(0, 1, 180, false)
+		}
+	}
+	m.Update()
+	require.True(t, m.IsSuspect(0, 1))
 }

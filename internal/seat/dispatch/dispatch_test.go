@@ -272,20 +272,20 @@ func TestWorkerReportsOnceAndOnlyOnItsTasks(t *testing.T) {
 		for _, report := range []seatlink.Report{
 			signReport(w.Config.Key, record.Vote{RequestDigest: record.Digest{1}, Worker: w.Worker}),
 			{Kind: seatlink.ReportInput, RequestDigest: requestDigest},
-			{Kind: seatlink.ReportInput, RequestDigest: requestDigest, PendingMs: 1000},
+			{Kind: seatlink.ReportInput, RequestDigest: requestDigest, InputState: payload.InputPresent},
 			signReport(w.Config.Key, first),
 			signReport(w.Config.Key, record.Vote{RequestDigest: requestDigest, Worker: w.Worker, Output: []byte("second")}),
 			{Kind: seatlink.ReportDecline, RequestDigest: requestDigest},
 		} {
 			seatlink.Send(conn, &report, 0)
 		}
-		workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 5 })
+		workertest.WaitUntil(t, "reports are dropped", func() bool { return s.getDispatcher().GetStats().DroppedReports == 4 })
 		s.update(func(s *seat) {
 			require.Equal(t, []payload.Vote{payload.SignVote(consortium.Manifest.ID(), w.Config.Key, first)}, s.votes)
 		})
 		seatlink.Send(conn, &seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: requestDigest}, 0)
 		workertest.WaitUntil(t, "an invalid signature closes the link", func() bool { return s.getDispatcher().GetStats().ConnectedWorkers == 0 })
-		require.EqualValues(t, 5, s.getDispatcher().GetStats().DroppedReports)
+		require.EqualValues(t, 4, s.getDispatcher().GetStats().DroppedReports)
 	})
 }
 

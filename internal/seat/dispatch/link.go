@@ -20,8 +20,6 @@ const (
 	maxQueuedBytes = 32 << 20
 	// handshakeTimeout bounds the wait for a worker's first status, and for a refusal to be written.
 	handshakeTimeout = 5 * time.Second
-	// maxInputReportsPerTask covers a relay's two reports on the upload, and one on each replica.
-	maxInputReportsPerTask = 2 + record.OwnerCount
 )
 
 var (
@@ -32,20 +30,10 @@ var (
 // allowance is what a worker may still report on one task.
 type allowance struct {
 	vote, decline, cause bool
-	inputReportCount     uint8
 	// hasArrived is whether the worker, as the relay, has reported the input's arrival.
 	hasArrived bool
 	// unsentTask is nil unless the worker got only a confirmation.
 	unsentTask *scheduler.Task
-}
-
-func (a *allowance) takeInputReport(state payload.InputState) (taken bool) {
-	if state == payload.InputPresent || state == payload.InputPresentWithoutKernel {
-		taken, a.cause = a.cause, false
-	} else if taken = a.inputReportCount > 0; taken {
-		a.inputReportCount--
-	}
-	return taken
 }
 
 // link is the connection of one worker. Its fields are guarded by Dispatcher.mutex.
@@ -83,11 +71,7 @@ func (l *link) newAllowance(task *scheduler.Task) allowance {
 	if !task.IsBound {
 		l.recorder.RecordValue(task.RequestDigest, jobtrace.TaskSent, int(l.worker.Owner))
 	}
-	allowed := allowance{vote: task.Runs, decline: task.Runs, cause: true}
-	if task.Request.JobID.Device.Owner == l.worker.Owner {
-		allowed.inputReportCount = maxInputReportsPerTask
-	}
-	return allowed
+	return allowance{vote: task.Runs, decline: task.Runs, cause: true}
 }
 
 func (l *link) endTask(requestDigest record.Digest) {
@@ -276,8 +260,9 @@ func (d *Dispatcher) queueReportLocked(l *link, report *seatlink.Report) {
 		d.declines[0] = payload.Decline{RequestDigest: report.RequestDigest, Worker: l.worker, KernelFault: report.KernelFault}
 		d.config.Backend.QueueReports(nil, d.declines[:], nil)
 		d.stats.Declines++
-	case report.Kind == seatlink.ReportInput && allowed.takeInputReport(report.InputState):
-		d.inputReports[0] = payload.InputReport{RequestDigest: report.RequestDigest, DurationMs: report.PendingMs, State: report.InputState, Replica: report.Replica}
+	case report.Kind == seatlink.ReportInput && allowed.cause:
+		allowed.cause = false
+		d.inputReports[0] = payload.InputReport{RequestDigest: report.RequestDigest, State: report.InputState}
 		d.config.Backend.QueueReports(nil, nil, d.inputReports[:])
 		d.stats.InputReports++
 	default:

@@ -114,10 +114,8 @@ type Report struct {
 	Signature record.Signature
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
-	// PendingMs, InputState and Replica are present with ReportInput. See payload.InputReport.
-	PendingMs  uint16
+	// InputState is present with ReportInput.
 	InputState payload.InputState
-	Replica    record.Owner
 }
 
 func (*Report) getKind() uint8 { return kindReport }
@@ -133,9 +131,7 @@ func (r *Report) Code(c *codec.Codec) {
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)
 	case ReportInput:
-		c.Uint16(&r.PendingMs)
 		r.InputState.Code(c)
-		r.Replica.Code(c)
 	}
 }
 

@@ -20,7 +20,7 @@ func listMessages() []Message {
 		&Status{Address: endpoint.Address, Slots: 8, Draining: true},
 		&Report{Kind: ReportOutput, Output: make([]byte, record.MaxOutputBytes)},
 		&Report{Kind: ReportDecline},
-		&Report{Kind: ReportInput, PendingMs: 500},
+		&Report{Kind: ReportInput, InputState: payload.InputPresent},
 		&Heartbeat{Arrivals: make([]record.Digest, MaxArrivals)},
 		&TaskRequest{RequestDigests: make([]record.Digest, MaxRequestedTasks)},
 		&Update{Confirmations: []Confirmation{{Relay: endpoint.Worker}}},
