@@ -118,22 +118,10 @@ func (m *linkMeter) estimateWait(now time.Duration, request *record.Request, dir
 		}
 	}
 	// Devices cannot choose another link. Their next uploads delay this transfer, and it delays them as much.
-	capacity := m.getCapacity()
+	capacity := max(m.capacity, minLinkBytesPerSecond)
 	freeFraction := max(1-m.uploadRate/capacity, minFreeFraction)
 	seconds := (totalBytes+inputBytes)/(capacity*freeFraction*freeFraction) - inputBytes/capacity
 	return time.Duration(seconds * float64(time.Second)), ownBytes/capacity*totalShare/getShare(owner) > maxLinkWait.Seconds()
-}
-
-func (m *linkMeter) getCapacity() float64 { return max(m.capacity, minLinkBytesPerSecond) }
-
-// estimateUploadTime returns how long the input of request would take if each transfer got an equal part of the link.
-func (m *linkMeter) estimateUploadTime(now time.Duration, request *record.Request) time.Duration {
-	m.advanceTo(now)
-	totalBytes := float64(request.InputBytes)
-	for _, transfer := range m.transfers {
-		totalBytes += min(transfer.estimateQueuedBytes(now), float64(request.InputBytes))
-	}
-	return time.Duration(totalBytes / m.getCapacity() * float64(time.Second))
 }
 
 // HandleReception reports that a known sender has begun to stream the input of request. getReceivedBytes must not block.

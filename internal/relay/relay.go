@@ -93,7 +93,8 @@ type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves, Earl
 // job is a request from its arrival until endedJobRetention after its end.
 type job struct {
 	Submission
-	serial uint64
+	serial      uint64
+	submittedAt time.Duration
 	// inputAt is when the relay had the verified input, or 0.
 	inputAt  time.Duration
 	hasEnded bool
@@ -160,6 +161,7 @@ func (r *Relay) listJobs(matches func(*job) bool) []*job {
 func (r *Relay) HandleInput(now time.Duration, requestDigest record.Digest) {
 	if j := r.findOpenJob(requestDigest); j != nil && j.inputAt == 0 {
 		r.now, j.inputAt = now, now
+		r.recordUpload(j)
 		r.enterWindow(j)
 		r.reviewJob(j)
 	}

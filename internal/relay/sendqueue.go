@@ -8,14 +8,20 @@ import (
 // This file keeps a relay's links from moving bytes in vain. Beyond their capacity, a job is refused before its upload and not after
 // it, and no timeout answers the relay's own queue with further transfers.
 
-// maxSendDelay is the wait in the sendQueue beyond which new jobs are refused.
-const maxSendDelay = 500 * time.Millisecond
+const (
+	// maxSendDelay is the wait in the sendQueue beyond which new jobs are refused.
+	maxSendDelay = 500 * time.Millisecond
+	// uploadDecay lets about 16 uploads count.
+	uploadDecay = 15.0 / 16
+)
 
 type sendQueue struct {
 	// jobs are those whose whole input the relay has, and is sending. Some may no longer be.
 	jobs []*job
 	// quickAt is when an input last left the queue within a quarter of maxSendDelay.
 	quickAt time.Duration
+	// slowBytes and timelyBytes sum the recent uploads that took longer than maxBindingAge, and the others.
+	slowBytes, timelyBytes float64
 }
 
 // countBytes returns the sizes of the timely transfers, and drops the jobs without one.
@@ -51,7 +57,18 @@ func (r *Relay) isSendQueueFull() bool {
 	return len(q.jobs) > 0 && min(r.now-q.jobs[0].queuedAt, r.now-q.quickAt, expectedLag) > maxSendDelay
 }
 
-// postponeBinding reports whether it has refused or deferred j, which has no run. An upload that will outlast its binding is not worth forwarding.
+// recordUpload follows the arrival of the input of j.
+func (r *Relay) recordUpload(j *job) {
+	q := &r.sendQueue
+	if q.slowBytes, q.timelyBytes = q.slowBytes*uploadDecay, q.timelyBytes*uploadDecay; r.now-j.submittedAt > maxBindingAge {
+		q.slowBytes += float64(j.Request.InputBytes)
+	} else {
+		q.timelyBytes += float64(j.Request.InputBytes)
+	}
+}
+
+// postponeBinding reports whether it has refused or deferred j, which has no run. While most bytes arrive too late for their
+// binding, forwarding them as they arrive would be in vain.
 func (r *Relay) postponeBinding(j *job) bool {
 	switch {
 	case j.inputAt != 0 || !isStreamed(&j.Request):
@@ -60,7 +77,7 @@ func (r *Relay) postponeBinding(j *job) bool {
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the relay's link is full"))
 		return true
 	}
-	j.isDeferred = r.link.estimateUploadTime(r.now, &j.Request) > maxBindingAge
+	j.isDeferred = r.sendQueue.slowBytes > r.sendQueue.timelyBytes
 	return j.isDeferred
 }
 
