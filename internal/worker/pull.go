@@ -11,11 +11,10 @@ import (
 // This file fetches the input of a logged run that no relay feeds. It asks in rounds, and only while no transfer is about to deliver.
 
 const (
-	// The interval between rounds doubles from minPullInterval, or from relayedPullInterval if a relay has offered the run and
+	// The interval between rounds doubles from minPullInterval. It starts at maxPullInterval if a relay has offered the run and
 	// watches its transfer. Rounds end on multiples of minPullInterval, so that a flood of jobs without inputs causes few wake-ups.
-	minPullInterval     = 150 * time.Millisecond
-	relayedPullInterval = time.Second
-	maxPullInterval     = 4 * time.Second
+	minPullInterval = 150 * time.Millisecond
+	maxPullInterval = 4 * time.Second
 	// An inherited task is declined after inheritedRoundCount rounds.
 	inheritedRoundCount = 3
 	// A round costs the device's owner pullPrice unless the input arrives. Time pays that debt, which may reach maxPullDebt.
@@ -44,7 +43,7 @@ func (w *worker) startPullsLocked(t *task) {
 		return
 	}
 	if t.pull.interval = minPullInterval; t.offeringRelay != nil {
-		t.pull.interval = relayedPullInterval
+		t.pull.interval = maxPullInterval
 	}
 	delay := t.pull.interval
 	if t.inherited || t.Relay == nil && isAddedReplica(t.findReplica(w.publicKey)) {

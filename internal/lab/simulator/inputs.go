@@ -15,9 +15,8 @@ import (
 
 const (
 	// The interval between two pulls doubles from minPullInterval, once each holder has been asked.
-	minPullInterval     = 100 * time.Millisecond
-	relayedPullInterval = time.Second
-	maxPullInterval     = 4 * time.Second
+	minPullInterval = 100 * time.Millisecond
+	maxPullInterval = 4 * time.Second
 	// inheritedPullCount is that of package worker.
 	inheritedPullCount = 3
 )
@@ -188,7 +187,7 @@ func (w *worker) pullInput(t *task) {
 		t.pullAt, t.pullCount = 0, 0
 		return
 	} else if t.pullAt == 0 && t.offeringRelay != nil {
-		t.pullAt = now + relayedPullInterval
+		t.pullAt = now + maxPullInterval
 	}
 	if t.pullAt = cmp.Or(t.pullAt, now+minPullInterval); now < t.pullAt {
 		return
