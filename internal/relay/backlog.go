@@ -16,6 +16,8 @@ const (
 	// Until a job has been in the window for burstDuration, burstJobCount more may enter. So a burst waits for no earlier acks.
 	burstDuration = targetAckDelay / 2
 	burstJobCount = 256
+	// A job with a slow upload counts slowUploadWeight times, since a saturated link serves few transfers at once.
+	slowUploadWeight = minWindow / minStandingCount
 )
 
 // jobQueue is oldest first. It may still have jobs that no longer belong there.
@@ -54,14 +56,21 @@ func (v fadingValue) getValue(now, timeConstant time.Duration) float64 {
 	return v.value * math.Exp(-float64(now-v.setAt)/float64(timeConstant))
 }
 
+func (j *job) getWindowWeight() int {
+	if j.hadSlowUpload() {
+		return slowUploadWeight
+	}
+	return 1
+}
+
 // countExcessJobs is negative while the window has room.
 func (r *Relay) countExcessJobs() int {
 	return r.backlog.windowCount - minWindow - int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
 }
 
-// IsBacklogMoving reports whether jobs wait for the window while others get their acks. A device then has no reason to leave.
+// IsBacklogMoving reports whether jobs wait for the window while others get their acks, or for their transfers. A device then has no reason to leave.
 func (r *Relay) IsBacklogMoving(now time.Duration) bool {
-	return r.backlog.waitingCount > 0 && r.backlog.ackCount.value > 0 && now-r.backlog.ackCount.setAt < batchLifetime
+	return r.isDelivering() || r.backlog.waitingCount > 0 && r.backlog.ackCount.value > 0 && now-r.backlog.ackCount.setAt < batchLifetime
 }
 
 // IsBacklogFull reports whether the caller should read no further request. To read and check them would take the cores from the open jobs.
@@ -87,7 +96,7 @@ func (r *Relay) awaitsWindow(j *job) bool {
 // enterWindow follows the admission of j, and its input.
 func (r *Relay) enterWindow(j *job) {
 	if b := &r.backlog; j.isAdmitted && j.isComplete() && j.enteredAt == 0 && j.ack == nil {
-		j.enteredAt, b.window, b.windowCount = r.now, append(b.window, j), b.windowCount+1
+		j.enteredAt, b.window, b.windowCount = r.now, append(b.window, j), b.windowCount+j.getWindowWeight()
 	}
 }
 
@@ -97,7 +106,7 @@ func (r *Relay) leaveBacklog(j *job) {
 	if j.isWaiting {
 		b.waitingCount--
 	} else if j.enteredAt != 0 {
-		b.windowCount--
+		b.windowCount -= j.getWindowWeight()
 	}
 	j.isWaiting, j.enteredAt = false, 0
 	b.window.findOldest(func(j *job) bool { return j.enteredAt != 0 })
@@ -105,7 +114,7 @@ func (r *Relay) leaveBacklog(j *job) {
 
 func (r *Relay) recordAck(j *job) {
 	r.leaveBacklog(j)
-	r.backlog.ackCount = fadingValue{r.backlog.ackCount.getValue(r.now, targetAckDelay) + 1, r.now}
+	r.backlog.ackCount = fadingValue{r.backlog.ackCount.getValue(r.now, targetAckDelay) + float64(j.getWindowWeight()), r.now}
 }
 
 func (b *backlog) findOldestWaiting() *job {

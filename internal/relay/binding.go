@@ -45,9 +45,7 @@ type binding struct {
 	boundAt, unbindAt time.Duration
 	// resumeAt is 0 unless the job waits for a better candidate, or has no run and waits for the links.
 	resumeAt time.Duration
-	// queuedAt is when the job entered the sendQueue, behind precedingBytes, or 0.
-	queuedAt       time.Duration
-	precedingBytes int
+	sending
 }
 
 // binder is what a relay has learned from its own offers.
@@ -326,8 +324,12 @@ func (j *job) getUnbindAt() time.Duration {
 func (r *Relay) reviewBinding(j *job) {
 	device := j.getDevice()
 	blocking := r.unsent[device][:r.countUnsentBefore(device, j.Request.JobID.Sequence+1)]
-	if j.unbindAt += maxBindingAge; slices.ContainsFunc(blocking, func(next *job) bool { return !next.isComplete() || next.isWaiting }) {
+	if j.unbindAt += maxBindingAge; slices.ContainsFunc(blocking, func(next *job) bool { return !next.isComplete() || next.isWaiting }) || r.isDeliveryStuck(j) {
+		// A streamed input waits for the window again, since all uploads of a burst began before it was full.
+		j.isAdmitted = !isStreamed(&j.Request) && !slices.ContainsFunc(blocking, func(next *job) bool { return next.isWaiting })
 		r.deferBinding(j)
+	} else {
+		r.renewOffers(j)
 	}
 }
 
@@ -337,4 +339,5 @@ func (r *Relay) deferBinding(j *job) {
 	r.emit(TraceBinding{j.RequestDigest, 0})
 	r.leaveBacklog(j)
 	j.binding, j.voting, j.carriage = binding{isDeferred: true}, voting{}, carriage{}
+	r.reviewSendQueue(j)
 }

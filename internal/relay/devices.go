@@ -134,7 +134,7 @@ func (j *job) isComplete() bool { return j.inputAt != 0 && j.mayProceed }
 
 // advanceDevice sends the device's oldest jobs if they are ready, and binds the deferred ones that soon will be.
 func (r *Relay) advanceDevice(device record.DeviceID) {
-	for len(r.unsent[device]) > 0 && r.unsent[device][0].isComplete() && r.unsent[device][0].boundAt != 0 {
+	for len(r.unsent[device]) > 0 && r.unsent[device][0].isComplete() && r.unsent[device][0].boundAt != 0 && !r.awaitsDelivery(r.unsent[device][0]) {
 		j := r.unsent[device][0]
 		r.removeUnsent(device, 0, 1)
 		r.startCarriage(j)

@@ -92,7 +92,6 @@ func (r *Relay) stopFeeding(j *job, open *run) {
 	if open.awaitsInput() {
 		open.inputAt = r.now
 		r.binder.findWorker(open.Worker).bytesInFlight -= uint64(j.Request.InputBytes)
-		r.reviewSendQueue(j)
 	}
 }
 
@@ -104,8 +103,12 @@ func (r *Relay) HandleTransfer(now time.Duration, requestDigest record.Digest, k
 		return
 	}
 	if r.now = now; isDelivered {
+		r.recordConfirmation(j)
 		r.confirmInput(j, receiver)
 	} else {
+		if !receiver.dependsOnForwarder() {
+			j.brokenCount++
+		}
 		r.failRoute(j, receiver)
 	}
 	r.reviewJob(j)

@@ -146,3 +146,31 @@ func TestPausesOfTheMachineCountInItsReplies(t *testing.T) {
 		r.HandleEnd(r.now, offer.RequestDigest)
 	}
 }
+
+func TestNoDeadlineRunsWhileASaturatedLinkDelivers(t *testing.T) {
+	const count, transferTime = 80, time.Second
+	p, queueEnd := newPort(t, 1), time.Duration(0)
+	p.inputBytes, p.getLinkDelay = largeInputBytes, func() time.Duration {
+		queueEnd = max(queueEnd, p.now) + transferTime
+		return queueEnd - p.now
+	}
+	for index := range count {
+		p.submit(fmt.Sprint("d", index), 3*time.Second+time.Duration(index)*100*time.Millisecond)
+	}
+	var checkLoggedJobs func()
+	loggedEarly := map[*modelJob]bool{}
+	checkLoggedJobs = func() {
+		for _, j := range p.jobs {
+			if j.ack != nil && len(j.holders) < record.VoteQuorum {
+				loggedEarly[j] = true
+			}
+		}
+		if p.now < queueEnd || len(p.relay.byTag) > 0 {
+			p.schedule(100*time.Millisecond, checkLoggedJobs)
+		}
+	}
+	checkLoggedJobs()
+	require.Len(t, p.runUntilIdle(), count)
+	require.Less(t, len(loggedEarly), minStandingCount, "only the last few jobs are no queue")
+	require.Less(t, p.sentInputCount, count*3/2)
+}

@@ -93,8 +93,9 @@ type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves, Earl
 // job is a request from its arrival until endedJobRetention after its end.
 type job struct {
 	Submission
-	serial      uint64
-	submittedAt time.Duration
+	serial uint64
+	// linksFullAt is when the job, with its input, first found no links, or 0.
+	submittedAt, linksFullAt time.Duration
 	// inputAt is when the relay had the verified input, or 0.
 	inputAt  time.Duration
 	hasEnded bool
@@ -177,7 +178,7 @@ func (r *Relay) reviewJob(j *job) {
 		if j.boundAt != 0 {
 			r.startHedges(j)
 			r.feedRuns(j)
-			r.enterSendQueue(j)
+			r.reviewSendQueue(j)
 		}
 		if j.ack != nil && j.expectsProof() != (j.proofDueAt != 0) {
 			r.awaitOutcome(j)
@@ -227,6 +228,7 @@ func (r *Relay) endJob(j *job) {
 	delete(r.byTag, j.getTag())
 	delete(r.bySubscriber, j.Subscriber)
 	j.hasEnded, j.expiresAt, j.votes, j.boundAt = true, r.now+endedJobRetention, nil, 0
+	r.reviewSendQueue(j)
 	r.closeCarriage(j)
 	r.updateTimer(j)
 }

@@ -131,7 +131,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	if reply.Verdict, reply.HasInput = relayprotocol.Accepted, known.inputAt != 0; known.isHeld {
 		reply.Verdict, known.hasAskedForProof, known.awaitsProof = relayprotocol.Held, true, true
 	}
-	known.relay = sender
+	known.relay, known.expiresAt = sender, max(known.expiresAt, now+IdleOfferTimeout)
 	p.emit(AcceptRun{Request: known.request, RequestDigest: known.requestDigest, Relay: sender, Replicas: offer.Replicas, MayStart: !known.isHeld})
 	if p.emit(SendToPeer{*sender, reply}); known.vote != nil {
 		p.sendVote(now, known)

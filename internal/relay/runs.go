@@ -14,6 +14,8 @@ import (
 // run is a job on one worker. It is offered, accepted, fed, confirmed and voted on, and each step has a timeout.
 type run struct {
 	record.Endpoint
+	// renewedAt is 0 unless the offer was repeated to keep the run.
+	renewedAt               time.Duration
 	offeredAt               time.Duration
 	awaitsReply, isAccepted bool
 	// hasStaleList is whether the replicas have changed while the reply was pending. A second offer could get a second verdict.
@@ -91,6 +93,8 @@ func (r *Relay) expireRuns(j *job) {
 				r.sendRelease(j, open)
 				index--
 			}
+		case open.inputAt == 0 && !j.isSent && r.isSendQueueStanding():
+			open.routedAt = r.now
 		case open.inputAt == 0:
 			r.failRoute(j, open)
 		default:
