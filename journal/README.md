@@ -67,6 +67,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [model-releases](model-releases.md) | Approvals in the log instead of amendments, the default version, and taking a large output into the log once. |
 | [input-transfers](input-transfers.md) | The cost and roofline of a transfer, slow uplinks and re-offers. |
 | [relay-or-direct](relay-or-direct.md) | Uploading through a relay, against uploading to every replica. |
+| [link-queues](link-queues.md) | Replies that know their links and pauses, five candidates, saturated links, and the data path's CPU. |
 | [bytes-in-flight](bytes-in-flight.md) | Placing and admitting by the load of links. |
 | [forwarding](forwarding.md) | Passing an input through its replicas, and what a forwarder can do. |
 | [home-worker](home-worker.md) | Uploading at once to a home, within a credit. |

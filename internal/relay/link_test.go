@@ -172,5 +172,5 @@ func TestNoDeadlineRunsWhileASaturatedLinkDelivers(t *testing.T) {
 	checkLoggedJobs()
 	require.Len(t, p.runUntilIdle(), count)
 	require.Less(t, len(loggedEarly), minStandingCount, "only the last few jobs are no queue")
-	require.Less(t, p.sentInputCount, count*3/2)
+	require.Less(t, p.sentInputCount-count, count*5/4, "beyond the feeds that began with the uploads")
 }

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Workers now limit each owner to its share of their links. A flood got no honest job refused in the simulator, but raised the p99 from 150 to 400 ms: [link-queues](../link-queues.md). The rest of this entry is about the seats' former windows.
+
 Known from [the design of link admission](../bytes-in-flight.md#floods-on-shared-links), which has a rejected attempt at the receiver.
 
 **Causes.** A flooder's devices could avoid their seat's window through the other seats, which bounded only overdue bytes. And nothing divides a worker's link among owners.

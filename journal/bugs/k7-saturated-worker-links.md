@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Through a relay, a request now waits for its replicas' inputs while links are saturated, and 1 of 2,000 jobs failed in the case below: [link-queues](../link-queues.md#a-burst-far-beyond-the-links). The rest of this entry is about the seats' former windows.
+
 Known from a run on separate machines. It was repeated on one very busy machine: `port` on 14 workers of 64 slots, each with `limit_link`, 10 jobs/s for 8 s and then 2,020 jobs within 1.4 s.
 No job failed at 50 or 100 Mbit/s. At 30 Mbit/s, jobs failed throughout the overload.
 

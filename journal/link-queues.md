@@ -1,0 +1,95 @@
+# Queues on workers' links
+
+## The problem
+
+A reply to an offer knew the worker's slots but not its link. `busy-links` had a p99 of 949 ms against a floor of 165, with 15 honest refusals. On separate machines, the input's way to the last voter was the
+largest phase of the slowest 1%, nearly always past a machine that paused for 10 to 100 ms.
+
+## Instruments
+
+The lab's case needs about ten quiet cores, and a slower copy of it needs no fewer: `limit_link` wakes a process each millisecond at any rate. So most figures here are from the simulator, with
+[a patch](patches/simulated-links.patch) that limits links in both directions, pauses machines, and replays `port`. It runs the real relay, replica, sender and seats. It has no CPU and no TCP, its two liars forge and
+withhold, and they have no devices unless they flood. Lists are of seeds, and times are the honest p99 of added latency in ms.
+
+```sh
+LINKS="seed=1 seed=1,liars=0,rate=800,s=6" go test ./internal/lab/simulator -run 'TestLinks$' -v
+```
+
+## What to build
+
+[A fluid model](patches/fluid-links.go.txt) of `busy-links` came first. It gives only transfer times, and its floor is 194.
+
+| Rivals asked, of which two are taken | Links shared fairly | Senders serve the oldest job first | Receivers too |
+|---|---:|---:|---:|
+| 2 | 608 | 606 | 360 |
+| 2 at a time, up to three times | 230 | 217 | 154 |
+| **4 at once** | **231** | 232 | 160 |
+| All 12 | 225 | 221 | 163 |
+| 4, none of the busiest owner | 201 | 197 | 144 |
+| 4, and each device picks its least busy relay | 136 | 137 | 105 |
+
+- **Four at once.** Asking in turn does as well here, but an offer takes 9 ms on separate machines, and a paused worker would cost a timeout.
+- **No order at the senders.** A worker sends each input at most once, so its incoming link fills first.
+- **No order at the receivers,** although it would gain 30%. It needs a grant for each chunk, or pauses of reads that only work on the lab's links, whose buffers are not the network's. Either must know whether a transfer is slow because of this link.
+
+## What each change gained
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Five candidates, ranked by their replies | `busy-links` | 315, 335, 304, 366, 368 | 228, 212, 206, 225, 261 |
+| The timeout of an input allows for the reported wait | Its bypasses | 44, 56, 44, 31, 60 | 1, 4, 3, 1, 2 |
+| It also allows for the relay's own queue | The first hop of the slowest 2% | 139 | 57 |
+| A relay's uploads weigh on its wait squared, since the delay is mutual | The p99, before devices used several relays | 1,090, 333, 415, 274, 650 | 271, 399, 358, 262, 2,369. No clear gain |
+| `LinkFull` beyond an owner's share | Two owners flood with 5 MB; 133 to 163 without them | 428, 722, 483, 711, 587 | 343, 414, 398, 373, 513 |
+| A relayed run pulls after seconds, not 100 ms | Jobs/s at 700, of the links' 470 | 260 | 341 |
+| A standing queue refuses before the upload | Jobs/s at 800 | 275, 277, 250, 279, 238 | 304, 327, 304, 312, 297 |
+| The request waits for the replicas' inputs; slow uploads count eightfold in the window | The same | 324, 356, 310, 328, 309 | 407, 400, 399, 384, 370 |
+| No forwarding while most uploads outlast their binding | Transfers a job, devices at 10 Mbit/s | 3.78 | 3.19 |
+| A worker reports its own pauses | 30% of the machines pause for a quarter of the time | 114, 108, 125, 134, 126 | 104, 100, 116, 106, 104 |
+| Slower workers share runs once the fastest is two thirds full | Busy replies, slots about 80% full | 1,554, 1,779, 2,948, 470, 117 | 1,095, 1,474, 2,790, 209, 22 |
+
+With reported pauses, the jobs that have such a replica fall from 9% to 2%, and those with such a relay from 16% to 9%. Reporting them in replies alone made the p99 worse, 126 to 143, since the relays set it.
+
+**Failed, and not kept:**
+
+- Excluding a worker whose slots the view shows as full. The p99 rose from 156, 198 and 320 to 163, 218 and 377, since all relays leave and return together.
+- Predicting a slow upload from the link's queue. That queue counts at most half a second of bytes, so the rule never fired.
+- Refusing a job after `LinkFull`. With slow devices the measured capacity is only their sum, and honest jobs were refused on idle links.
+- A standing queue by the lag alone. Transfers that were slow for other reasons then got half of all jobs refused.
+- Keeping the replicas of a job that waits for its predecessor's input. It changed nothing.
+
+## A burst far beyond the links
+
+This is [K7's](bugs/k7-saturated-worker-links.md) case, in the lab: 2,000 jobs within 2 s on 14 workers of 30 Mbit/s, which carry 22 a second. Hundreds of uploads share each link, so a replica's transfer gets a hundredth of it.
+No reply can prevent that, and the deadline ran meanwhile. One run each:
+
+| Build | Failed | Jobs/s | Transfers a job |
+|---|---:|---:|---:|
+| With candidates and `LinkFull` | 670 | 5 | 5.6 |
+| The request waits for the replicas' inputs | 20 | 14 | 3.9 |
+| It also waits while the relay has 16 open transfers; not kept | 18 | 14 | 4.0 |
+| The second, and the jobs of a burst wait for the window | 1 | 13 | 3.9 |
+
+The last failures were the busiest owner's, mostly acked in the first 3 s. Its relays then answer so late that 2 to 3% of the jobs go to the seats, where the ack precedes the upload. That is the likely cause.
+Waiting for the inputs always would delay every ack by a transfer and let a liar delay it further, so a relay waits only after a slow upload, a long reported wait or a standing queue.
+
+## Random scenarios
+
+Twenty drawn cases had links 85 to 90% busy on average, unequal by up to 60%, with up to four restarts, pauses and liars. They preceded the rule of the last section. No job failed and no check fired.
+Six had no refusal, and a p99 of 0.4 to 1.5 s. In seven it reached 6 to 13 s, nearly all of it at the busiest owner's devices, while that owner's own relays were full.
+
+## The data path's CPU
+
+`port` at 100 jobs/s on 7 workers, on five shared cores. CPU time varied by 40% between runs there, so the unit is the time of one SHA-256 pass over the job's three copies, from `perf`.
+
+| For each job | Floor | Before | Now |
+|---|---:|---:|---:|
+| Reads; writes | | 68; 41 | 77; 46 |
+| Sleeps of a thread | | 169 | 58 |
+| CPU without the lab's kernel | 3.3 | | 5.9 |
+
+So the target of 1.15 times the floor is **missed**, at about 1.8 on this light load, where nothing is batched. Hashing and encryption take 1.75 units on both sides. About 1.5 go to some 24 small messages and the wake-ups around them, of which the
+two further candidates send six. The sleeps fell with raw system calls, now also for `SO_RCVLOWAT`; the two were not measured apart. A transfer between workers lost its first status and its small first chunk.
+
+Writing on the reading goroutine would save about half of the remaining sleeps, perhaps 6% of the CPU. It was not built: a peer that sends TLS key updates and does not read could then block a relay's reader.
+Resuming TLS sessions between workers gains nothing, since their connections last until a restart, which loses the tickets.
