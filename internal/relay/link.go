@@ -100,12 +100,15 @@ func (t *incomingTransfer) estimateQueuedBytes(now time.Duration) float64 {
 }
 
 // estimateWait returns how much later than on an idle link the input of request would arrive. isFull is whether the transfers of its
-// owner, at that owner's share among the active ones, need over maxLinkWait.
+// owner, at that owner's share among the active ones, need over maxLinkWait. While all transfers are quick it is false, since the capacity may
+// then be far above the highest rate so far.
 func (m *linkMeter) estimateWait(now time.Duration, request *record.Request, directory *Directory) (wait time.Duration, isFull bool) {
 	m.advanceTo(now)
 	var totalBytes, ownBytes, totalShare float64
 	owner, inputBytes := request.JobID.Device.Owner, float64(request.InputBytes)
+	hasQueue := false
 	for _, transfer := range m.transfers {
+		hasQueue = hasQueue || transfer.receivedBytes > 0 && now-transfer.startedAt > quickSendDelay
 		queuedBytes := transfer.estimateQueuedBytes(now)
 		if totalBytes += queuedBytes; transfer.owner == owner {
 			ownBytes += queuedBytes
@@ -121,7 +124,7 @@ func (m *linkMeter) estimateWait(now time.Duration, request *record.Request, dir
 	capacity := max(m.capacity, minLinkBytesPerSecond)
 	freeFraction := max(1-m.uploadRate/capacity, minFreeFraction)
 	seconds := (totalBytes+inputBytes)/(capacity*freeFraction*freeFraction) - inputBytes/capacity
-	return time.Duration(seconds * float64(time.Second)), ownBytes/capacity*totalShare/getShare(owner) > maxLinkWait.Seconds()
+	return time.Duration(seconds * float64(time.Second)), hasQueue && ownBytes/capacity*totalShare/getShare(owner) > maxLinkWait.Seconds()
 }
 
 // HandleReception reports that a known sender has begun to stream the input of request. getReceivedBytes must not block.

@@ -65,6 +65,8 @@ func TestSlowAndAbsentSendersDoNotOccupyTheLink(t *testing.T) {
 func TestLinkIsFullOnlyForTheOwnerBeyondItsShare(t *testing.T) {
 	for rivalCount, expectedCount := range map[int]int{0: 7, 3: 2} {
 		r := newLinkTest(t)
+		r.startInput(1, 1_000_000, 1) // It outlasts quickSendDelay.
+		r.now += 200 * time.Millisecond
 		for rival := range rivalCount {
 			r.startInput(record.Owner(2+rival), 100_000, testLinkBytesPerMs)
 		}
@@ -173,4 +175,11 @@ func TestNoDeadlineRunsWhileASaturatedLinkDelivers(t *testing.T) {
 	require.Len(t, p.runUntilIdle(), count)
 	require.Less(t, len(loggedEarly), minStandingCount, "only the last few jobs are no queue")
 	require.Less(t, p.sentInputCount-count, count*5/4, "beyond the feeds that began with the uploads")
+}
+
+func TestBurstDoesNotFillAnUnmeasuredLink(t *testing.T) {
+	r := newReplicaTest(t, 1000)
+	for range 20 {
+		r.startInput(1, 5_000_000, testLinkBytesPerMs)
+	}
 }
