@@ -26,10 +26,10 @@ A timeout on silence lets a liar send one result just within each timeout. The f
 wait for their certificates, and measures the source's rate each time that reaches 0.5 s. The first version then always tried another seat.
 A new source first reads backward for the open jobs, and a catch-up of 3 s consisted of nothing but such starts. A source that gains on the log now stays for 5 s.
 
-## No index
+## No index of outcomes
 
 An outcome does not hold its request, and a lookup of one old job takes 4 ms. A scan keeps the open jobs' requests instead, and reads backward from its cursor only until an outcome's
-assignment appears. An index of outcomes would spare the seats that confirm, but the source must still decode and hash each entry for its Merkle paths.
+assignment appears. An index of outcomes would spare the seats that confirm, but not the source; [outlines](#outlines) serve both.
 
 ## Measurements
 
@@ -45,4 +45,29 @@ assignment appears. An index of outcomes would spare the seats that confirm, but
 The wrong guess was that cores were the only limit. Restarted seats with 8 cores for the feed also gave 30,000 to 35,000 results/s: a chunk has about five entries at that load, and
 reading, decoding and sending took turns.
 
-An owner with a tenth of the jobs cannot reach the target in this design, because a core reads at most 250,000 jobs a second. That would take an index, or a decoder that skips other owners' records.
+## Outlines
+
+An owner with a tenth of the jobs needs its source to pass 500,000 jobs a second. A scan took 6.4 µs a job for positions and 12 µs for proofs: hashing 4.5, skimming 1.9, the collector 1.7, and reading and decompressing 1.5.
+
+| Option | Why not |
+|---|---|
+| Stripe the proofs over several seats | It divides only the source's part, and each stripe must find its open jobs. Every seat would still skim everything, and the choice among liars would be needed for each stripe. |
+| Cache trees in memory | 64 MB cover four minutes of the peak, and consumers are away for hours. |
+| Store each owner's certificates | It triples the ledger, and builds a proof for every job at every seat. |
+| An outline inside each chunk | It changes the segments' format, and a restored segment could lie in it. |
+| **An outline of each entry in the index** | Chosen. It has each record's size and owner, and the roots of the subtrees of 8 records. The index is derived and the seat's own, and an entry without an outline is decoded in full, so no format changes. |
+
+An outline holds a GMAC of the entry's bytes, so it applies to no altered segment, and a restarted seat need not hash the records again. SHA-256 would cost twice as much as that 0.35 µs.
+The decoder that skimmed records without allocating is deleted. So the entries of earlier releases are read about a third more slowly, until the index is rebuilt.
+
+| `BenchmarkScanOutcomes`, µs of CPU a job, on busy cores | Positions | Proofs | Positions after a restart | Proofs after a restart |
+|---|---|---|---|---|
+| Before, three runs | 6.4 to 6.7 | 12.0 to 12.7 | 9.7 to 12.1 | 11.0 to 13.2 |
+| Outlines, and pooled buffers for chunks; not measured apart | 2.8 | 5.6 | 3.7 | 6.2 |
+| Also up to four chunks decoded in parallel, instead of the entries of one | 2.2 | 4.9 | | |
+
+A scan allocates a sixth to a third as much. An append costs 1.2 µs more for each job, of 11 to 13, in three alternating runs, and the index grew from 31 to 59 bytes a job.
+What remains of a scan for positions is decompression, the GMAC and the owner's own records.
+
+With the second row and 360,000 jobs on a machine with heavy steal time, an owner with 10% caught up at 26,000 and 27,000 results/s instead of 17,400, and one with 40% at 51,000 and 57,000 instead of 46,000.
+The lab's seats have two cores for feeds, and the source serves both views with them, so that rate is their limit.

@@ -65,3 +65,26 @@ One later run for each size, with the SDK's new sender, still misses both target
 | 5 MB | 83 to 84% | 8.4 |
 
 The rest of the profile is flat. At 1 KB, the HTTP server with its handlers takes 28%, the certificate's JSON 12%, the check of the proofs 11% and the database's writes 8%. The gateway and its HTTP clients take that CPU from the port on the same cores.
+
+## The floor of the added time
+
+A job through the gateway has one more transfer and two syncs, and moves its hash from the device to the gateway. A retry of a finished key has the transfer and the hash alone, so it shows them without the log's noise.
+These are medians of 100 requests in ms, for two alternating runs on three busy cores. A sync took 0.6 to 0.9 ms.
+
+| Input | A bare Go server that only reads the body | SHA-256 | Retry before | Retry with the hash on a second goroutine |
+|---|---|---|---|---|
+| 1 KB | 0.7 | 0.0 | 0.9, 1.0 | 1.0, 1.0 |
+| 200 KB | 0.8, 0.9 | 0.2 | 1.3, 1.6 | 1.3, 1.6 |
+| 1 MB | 1.5, 1.6 | 0.7 | 2.8, 2.8 | 2.6, 2.6 |
+| 5 MB | 5.4, 5.9 | 3.6 | 11.1, 10.7 | 9.6, 9.1 |
+
+The least that a gateway can add is the bare transfer and two syncs, less the hash: 2.1 ms up to 200 KB, 2.3 ms at 1 MB, and 3.4 ms at 5 MB. **So 3 ms is out of reach at 5 MB on this machine**, and on any link below 10 Gbit/s
+the transfer alone takes longer. Whole jobs, one run of 150 each, added 3.0, 3.8, 5.7 and 9.8 ms, and before 4.7, 3.5, 7.3 and 9.3 ms. That difference is within their noise.
+
+| Not built | Why |
+|---|---|
+| Reusing the inputs' buffers | Allocation and collection are 15% of the CPU at 5 MB. But a transfer that outlives its job would send another device's photo to a rival's worker. |
+| Answering before the result's sync | After a crash, `GET` would not find an acknowledged job until the seats answer. |
+| Deriving the request's nonce from the key, instead of the first sync | A restart would have to search the log for each device, and fails once that is pruned. |
+
+Certificates are now on one line, since indenting them was 6% of the CPU for jobs of 1 KB.

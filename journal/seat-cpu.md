@@ -119,4 +119,4 @@ A scan decoded every job of the port, and encoded it again to hash it. It now sk
 `BenchmarkScanOutcomes` takes a quarter less CPU in each of its cases. The wrong guess was that it would take a third as much: decompression and SHA-256 are half of what remains.
 
 An owner with a tenth of the jobs needs 500,000 jobs/s from its source, which has two cores for feeds in the lab. That leaves 4 µs a job for both of its streams, and the rate above implies up to 9.
-Meeting it would take stored Merkle trees and an index by owner, or four cores. Such a consumer still gains on the log at 17 times its rate at the peak.
+[Outlines](feed.md#outlines) have since replaced this decoder. Such a consumer still gains on the log at 17 times its rate at the peak.
