@@ -71,3 +71,11 @@ What remains of a scan for positions is decompression, the GMAC and the owner's 
 
 With the second row and 360,000 jobs on a machine with heavy steal time, an owner with 10% caught up at 26,000 and 27,000 results/s instead of 17,400, and one with 40% at 51,000 and 57,000 instead of 46,000.
 The lab's seats have two cores for feeds, and the source serves both views with them, so that rate is their limit.
+
+[The manual](../docs/feed.md#figures) has the last row's rates. An owner with 10% passes 50,000 results/s from running seats only without the 0.2 s of its start, in a log that lasts it 0.35 s more.
+That time is too short to measure well: the restarted seats gave 34,000, 39,000 and 91,000.
+
+**A catch-up still costs the jobs**, on a machine that seven seats share with the port. At 50,000 results/s, all seven scan 500,000 jobs/s, which is about 11 cores in all, and the load left about 8 free.
+The measured consumer also enrolled and connected anew about each second. Seats with machines of their own were not measured.
+Three witnesses would suffice while none lies, which would halve that cost; it needs a follower that pauses the others' streams, and resumes them when the confirmation stalls.
+Threads of idle priority were not tried, because a collection would wait for them.

@@ -34,7 +34,7 @@ clients that send full records from the start, so it was not built. Separate tab
 
 ## Against the targets
 
-[The manual](../docs/gateway.md#speed) has the figures, which are of a0fee64.
+These figures are of a0fee64, with all processes on the same cores.
 
 - **1 GiB for 10,000 devices** is met. HTTP/2 with a connection for each device was measured only before the memory limit, at 1,017 MiB.
 - **Under 3 ms** is met up to 200 KB. At 1 MB and 5 MB, the further TLS transfer and SHA-256 add about 1.6 ms for each MB on loopback.
@@ -88,3 +88,9 @@ the transfer alone takes longer. Whole jobs, one run of 150 each, added 3.0, 3.8
 | Deriving the request's nonce from the key, instead of the first sync | A restart would have to search the log for each device, and fails once that is pruned. |
 
 Certificates are now on one line, since indenting them was 6% of the CPU for jobs of 1 KB.
+
+## On separate cores
+
+The earlier ratios measured the sum of the CPU times: the gateway and its HTTP clients took their cores from a saturated port, so no gateway could have reached 90%.
+With [cores of their own](../docs/gateway.md#speed), the sums of six rounds give 91 to 97%, and single rounds 82 to 106%. The added time is under 3 ms up to 1 MB, in medians of only 20 jobs.
+That is a change of the method more than of the code, and the old code was not run that way. These runs had 2,000 devices; above 6,000, each large input also costs a handshake.
