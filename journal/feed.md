@@ -58,7 +58,7 @@ An owner with a tenth of the jobs needs its source to pass 500,000 jobs a second
 | **An outline of each entry in the index** | Chosen. It has each record's size and owner, and the roots of the subtrees of 8 records. The index is derived and the seat's own, and an entry without an outline is decoded in full, so no format changes. |
 
 An outline holds a GMAC of the entry's bytes, so it applies to no altered segment, and a restarted seat need not hash the records again. SHA-256 would cost twice as much as that 0.35 µs.
-The decoder that skimmed records without allocating is deleted. So the entries of earlier releases are read about a third more slowly, until the index is rebuilt.
+The decoder that skimmed records without allocating is deleted. So the entries of earlier releases take 6.9 µs a job for positions and 17.4 µs for proofs, in one run, until the index is rebuilt.
 
 | `BenchmarkScanOutcomes`, µs of CPU a job, on busy cores | Positions | Proofs | Positions after a restart | Proofs after a restart |
 |---|---|---|---|---|
@@ -75,7 +75,8 @@ The lab's seats have two cores for feeds, and the source serves both views with 
 [The manual](../docs/feed.md#figures) has the last row's rates. An owner with 10% passes 50,000 results/s from running seats only without the 0.2 s of its start, in a log that lasts it 0.35 s more.
 That time is too short to measure well: the restarted seats gave 34,000, 39,000 and 91,000.
 
-**A catch-up still costs the jobs**, on a machine that seven seats share with the port. At 50,000 results/s, all seven scan 500,000 jobs/s, which is about 11 cores in all, and the load left about 8 free.
+**A catch-up still costs the jobs**, on a machine that seven seats share with the port. At 50,000 results/s, all seven scan 500,000 jobs/s, which is about 11 cores in all, and half of each seat's four threads.
+Which of the two delays the jobs was not separated.
 The measured consumer also enrolled and connected anew about each second. Seats with machines of their own were not measured.
 Three witnesses would suffice while none lies, which would halve that cost; it needs a follower that pauses the others' streams, and resumes them when the confirmation stalls.
 Threads of idle priority were not tried, because a collection would wait for them.
