@@ -214,6 +214,8 @@ func (r *Relay) HandleAnswer(now time.Duration, seat record.Owner, answer *devic
 		}
 	case answer.Kind.IsFinal() && sent.sentAt != 0:
 		r.handleDenial(j, seat, answer)
+	case answer.Kind == deviceprotocol.AnswerConflict && seat == r.Directory.owner:
+		r.denyJob(j, *answer) // The own seat only watches, but no carrier can log the request either.
 	}
 	r.reviewJob(j)
 	r.advanceBacklog()

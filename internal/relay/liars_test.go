@@ -132,3 +132,21 @@ func TestClocksThatWaitedInAPauseExpireNoBatch(t *testing.T) {
 	p.schedule(time.Second, func() { p.submit("b", 0) })
 	require.Len(t, p.runUntilIdle(), 2)
 }
+
+// A silent carrier would otherwise keep the conflict from the device (seed 116 of TestAmendmentSeeds under rules 43).
+func TestConflictAtTheWatchingOwnSeatEndsTheJob(t *testing.T) {
+	p := newPort(t, 1)
+	for index := range p.seats {
+		p.seats[index].isSilent = true
+	}
+	carriers := &p.relay.carriers
+	carriers.current, carriers.ownLag, carriers.probedAt = 1, maxLagSample, p.now-probeInterval
+	j := p.submit("a", 0)
+	p.schedule(10*time.Millisecond, func() {
+		open := p.relay.byDigest[j.RequestDigest]
+		require.True(t, open.probe.isAt(0))
+		p.relay.HandleAnswer(p.now, 0, &deviceprotocol.Answer{Kind: deviceprotocol.AnswerConflict, Tag: open.getTag(), Ack: new(record.Ack)})
+		require.Equal(t, deviceprotocol.AnswerConflict, p.takeFinalAnswer().Kind)
+	})
+	p.runUntilIdle()
+}

@@ -3,6 +3,7 @@ package simulator
 import (
 	"flag"
 	"os"
+	"slices"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -89,14 +90,22 @@ func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCou
 	if *isTraced {
 		traceWriter = os.Stdout
 	}
-	runSeeds(run, *firstSeed, count, func(seed uint64, result Result) bool {
+	handleResult := func(seed uint64, result Result) bool {
 		for _, violation := range result.Violations {
 			t.Errorf("seed %d: %v", seed, violation)
 		}
 		total.Add(result.Counters)
 		total["Seeds"]++
 		return *keepsGoing || !t.Failed()
-	})
+	}
+	runSeeds(run, *firstSeed, count, handleResult)
+	// The rarest event occurs in one seed of about 400, and every change of the product draws other runs. So further seeds may supply it.
+	lacksCounter := func() bool {
+		return slices.ContainsFunc(requiredCounters, func(name string) bool { return total[name] == 0 })
+	}
+	if *seedCount >= quickSeedCount && !t.Failed() && lacksCounter() {
+		runSeeds(run, *firstSeed+count, 3*count, func(seed uint64, result Result) bool { return handleResult(seed, result) && lacksCounter() })
+	}
 	t.Logf("\n%v", total)
 	if *seedCount >= quickSeedCount && !t.Failed() {
 		for _, name := range requiredCounters {
