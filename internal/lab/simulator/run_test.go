@@ -3,8 +3,8 @@ package simulator
 import (
 	"flag"
 	"os"
-	"slices"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
