@@ -71,6 +71,9 @@ func marshalWithIndent(m *manifest.Manifest, certificate *record.Certificate, in
 		return nil, err
 	}
 	header := newFileHeader(m, FormatCertificate)
+	if certificate.IsDirect() {
+		return marshalDirect(m, certificate, header, indent)
+	}
 	if !certificate.Outcome.Record.HasWorkerVotes() {
 		return marshalCertificate(m, certificate, header, indent, m.ListProofs(), func(vote record.SignedVote, height uint64) countedVoteJSON {
 			return countedVoteJSON{newVoteProofJSON(m, vote), height}
@@ -112,6 +115,8 @@ func marshalCertificate[V any](m *manifest.Manifest, certificate *record.Certifi
 func Unmarshal(m *manifest.Manifest, data []byte) (*record.Certificate, error) {
 	if header, err := readFileHeader(data); err != nil {
 		return nil, err
+	} else if header.Version >= directVersion {
+		return unmarshalDirect(m, data)
 	} else if header.Version == workerVotesVersion {
 		return unmarshalWithWorkerVotes(m, data)
 	}

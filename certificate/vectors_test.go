@@ -67,6 +67,7 @@ func buildValidFiles(t testing.TB) map[string][]byte {
 	}
 	maps.Copy(files, buildValidEpochFiles(t))
 	maps.Copy(files, buildValidWorkerFiles(t))
+	maps.Copy(files, buildValidDirectFiles(t))
 	return files
 }
 
@@ -94,6 +95,7 @@ func buildInvalidFiles(t testing.TB) map[string][]byte {
 	}
 	maps.Copy(files, buildInvalidEpochFiles(t))
 	maps.Copy(files, buildInvalidWorkerFiles(t))
+	maps.Copy(files, buildInvalidDirectFiles(t))
 	return files
 }
 

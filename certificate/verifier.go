@@ -173,6 +173,9 @@ func (v *Verifier) VerifyCertificate(certificate *record.Certificate) error {
 	if _, err := Open(v.id, certificate); err != nil {
 		return err
 	}
+	if certificate.IsDirect() {
+		return v.verifyEndorsements(certificate)
+	}
 	return v.VerifyRecord(outcome, &certificate.Outcome.Inclusion)
 }
 

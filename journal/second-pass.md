@@ -74,7 +74,7 @@ on ten others. There the p99 without faults went from 90 to 88 and from 94 to 10
 
 ### Signatures straight to the relay
 
-[The manual](../docs/relays.md#distant-relays) has the design. It gains the delay from the carrier to the relay, under attack too, and so nothing if a relay is next to its own seat.
+Each seat sent its checkpoint signature straight to the relays that waited for it, and those joined five. Commit e383295e has the code, which [direct certificates replaced](whole-port.md#early-proofs). It gained the delay from the carrier to the relay, under attack too, and so nothing if a relay is next to its own seat.
 Since it costs six frames and five checks for each checkpoint and relay, a relay asks only above a round trip of 4 ms.
 
 ## Slow seats
@@ -103,7 +103,7 @@ Ordering and the proof, as part of a typical honest job's added latency in ms. T
 
 The first `peak` run is left out: the host took over a third of the cores' time, and it collapsed to a p50 of 4.4 s. So the second pass still takes **over half**, well above the third at which direct certification was to be built.
 
-Two liars keep it at three and a half rounds and a delay, where direct certification needs a round trip and a sync. So it is called for, if the typical job is the aim. It would not shorten the ack, which a
+Two liars keep it at three and a half rounds and a delay, where direct certification needs a round trip and a sync. So it is called for, if the typical job is the aim, and [was built](direct-certification.md). It would not shorten the ack, which a
 job that is shorter than a pass still awaits, nor a tail that lies in hedges and transfers.
 
 ## Not built

@@ -59,6 +59,7 @@ const (
 	TagSealKey
 	TagRelayBatch
 	TagRevocation
+	TagTriple
 )
 
 // version2Marker starts the body of a request, outcome or evidence of version 2. No body of version 1 starts with it.

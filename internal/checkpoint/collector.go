@@ -53,19 +53,11 @@ type LedgerRead struct {
 	Height uint64
 }
 
-// OwnSignature is this seat's signature over the checkpoint of Entry, whose Signatures may still change.
-type OwnSignature struct {
-	Entry     *record.LedgerEntry
-	Signature record.Signature
-}
-
 // Output is the work that the collector leaves to its caller.
 type Output struct {
 	Broadcasts  []*Message
 	Sends       []Send
 	LedgerReads []LedgerRead
-	// Signed holds the entries whose signatures are in Broadcasts.
-	Signed []OwnSignature
 	// Final holds entries with their signatures, in order of height.
 	Final    []*record.LedgerEntry
 	Evidence []*record.Evidence
@@ -258,7 +250,6 @@ func (c *Collector) signPending(current *tally) {
 func (c *Collector) broadcastSignature(current *tally) {
 	signed := c.signCheckpoint(current.entry.Checkpoint)
 	current.signed[c.self] = &signed
-	c.output.Signed = append(c.output.Signed, OwnSignature{current.entry, signed.Signatures[0].Signature})
 	c.output.Broadcasts = append(c.output.Broadcasts, &Message{Signed: []record.SignedCheckpoint{signed}})
 }
 

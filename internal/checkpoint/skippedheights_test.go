@@ -230,8 +230,7 @@ func TestSnapshotIsSignedOnlyAfterAllEarlierHeightsAreSynced(t *testing.T) {
 	}
 	collector.SetSyncedHeight(2)
 	expected, output := newSignatureMessage(6, chain[2].Checkpoint), collector.TakeOutput()
-	require.Equal(t, Output{Broadcasts: []*Message{expected}, Signed: []OwnSignature{{output.Signed[0].Entry, expected.Signed[0].Signatures[0].Signature}}}, output)
-	require.Equal(t, chain[2].Checkpoint, output.Signed[0].Entry.Checkpoint)
+	require.Equal(t, Output{Broadcasts: []*Message{expected}}, output)
 }
 
 // Four seats wait for seat 4, which skips their heights with a snapshot from the faulty seats. Each of the four has

@@ -199,7 +199,11 @@ func (coder *answerCoder) codeCertificate(certificate *record.Certificate, c *co
 	if codec.Pointer(c, "outcome", &certificate.Outcome.Record, (*record.Outcome).CodeWithoutSubject); c.Err() != nil {
 		return
 	}
-	coder.codeInclusion(&certificate.Outcome.Inclusion, c)
+	if certificate.Outcome.Record.IsDirect() {
+		coder.codeEndorsements(certificate, c)
+	} else {
+		coder.codeInclusion(&certificate.Outcome.Inclusion, c)
+	}
 	codec.List(c, "votes", &certificate.Votes, record.VoteQuorum, func(vote *record.SignedVote, c *codec.Codec) {
 		if certificate.Outcome.Record.HasWorkerVotes() {
 			codec.Pointer(c, "vote", &vote.Delegated, (*record.DelegatedVote).CodeWithoutSubject)
@@ -211,5 +215,24 @@ func (coder *answerCoder) codeCertificate(certificate *record.Certificate, c *co
 	})
 	if c.Decoding() && len(certificate.Votes) > len(certificate.Outcome.Record.Votes) {
 		c.Failf("certificate has %d votes, but its outcome names %d", len(certificate.Votes), len(certificate.Outcome.Record.Votes))
+	}
+}
+
+func (coder *answerCoder) codeEndorsements(certificate *record.Certificate, c *codec.Codec) {
+	var ack record.Checkpoint
+	if !c.Decoding() {
+		ack = certificate.Outcome.Checkpoint.Checkpoint
+	}
+	c.SafeInteger("ack height", &ack.Height)
+	c.SafeInteger("ack wall time", &ack.WallTimeMs)
+	codec.List(c, "endorsements", &certificate.Endorsements, record.Quorum, func(endorsement *record.Endorsement, c *codec.Codec) {
+		coder.voteBatches.code(c, "vote batch", &endorsement.Batch, (*record.SignedVoteBatchHeader).Code)
+		c.Uint32(&endorsement.Index)
+		endorsement.Path.Code(c)
+	})
+	if !certificate.IsDirect() {
+		c.Failf("a certificate without heights has no endorsement")
+	} else if c.Decoding() && c.Err() == nil {
+		certificate.SetEndorsements(ack.Height, ack.WallTimeMs, certificate.Endorsements)
 	}
 }

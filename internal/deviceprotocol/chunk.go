@@ -7,7 +7,7 @@ import (
 )
 
 // maxAnswerBytes exceeds the encoding of any answer, apart from its output.
-const maxAnswerBytes = 6 << 10
+const maxAnswerBytes = 7 << 10
 
 // ChunkAnswers yields batches of at most MaxBatchAnswers whose encodings have at most maxBytes.
 func ChunkAnswers(answers []Answer, maxBytes int) iter.Seq[[]Answer] {

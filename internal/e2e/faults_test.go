@@ -102,14 +102,14 @@ func TestAckedJobsSurviveKillingEveryProcess(t *testing.T) {
 	require.NoError(t, err)
 	repeated, err := resubmitted.Collect(c.ctx)
 	require.NoError(t, err)
-	require.Equal(t, first.Certificate.Outcome.Record, repeated.Certificate.Outcome.Record)
+	requireSameOutcome(t, first.Certificate, repeated.Certificate)
 	for seat := range record.Owner(record.OwnerCount) {
-		require.Equal(t, first.Certificate.Outcome.Record, c.fetchJob(identity, first.JobID, seat).Result.Certificate.Outcome.Record)
+		requireSameOutcome(t, first.Certificate, c.fetchJob(identity, first.JobID, seat).Result.Certificate)
 		for index, ack := range acks {
 			state := c.fetchJob(identity, ack.Record.Request.JobID, seat)
 			require.Equal(t, ack.Record, state.Ack.Record)
 			require.Equal(t, ack.Checkpoint.Checkpoint, state.Ack.Checkpoint.Checkpoint)
-			require.Equal(t, results[index].Certificate.Outcome.Record, state.Result.Certificate.Outcome.Record)
+			requireSameOutcome(t, results[index].Certificate, state.Result.Certificate)
 		}
 	}
 }

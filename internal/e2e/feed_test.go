@@ -134,7 +134,7 @@ func TestTwoLyingSeatsDropNoResultWhileTwoOthersAreDown(t *testing.T) {
 			continue
 		}
 		require.Len(t, batch.Results, 1)
-		require.Equal(t, expected.Certificate.Outcome.Record, batch.Results[0].Certificate.Outcome.Record)
+		requireSameOutcome(t, expected.Certificate, batch.Results[0].Certificate)
 		// A liar is named only if its statement arrives before the third honest one.
 		if expected.JobID.Sequence >= 4 && strings.Contains(log.String(), "false feed") {
 			break

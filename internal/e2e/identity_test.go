@@ -87,7 +87,7 @@ func TestSeatsWithDifferentPoliciesAgree(t *testing.T) {
 		for seat := range record.Owner(record.OwnerCount) {
 			state := c.fetchJob(identity, result.JobID, seat)
 			require.Equal(t, expected, state.Ack.Record)
-			require.Equal(t, result.Certificate.Outcome.Record, state.Result.Certificate.Outcome.Record)
+			requireSameOutcome(t, result.Certificate, state.Result.Certificate)
 		}
 	}
 }

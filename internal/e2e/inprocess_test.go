@@ -108,7 +108,7 @@ func TestDiskFailureStopsTheSeatAndLosesNoAck(t *testing.T) {
 				stored := c.fetchJob(identity, result.JobID, owner)
 				require.Equal(t, ack.Record, stored.Ack.Record)
 				require.Equal(t, ack.Checkpoint.Checkpoint, stored.Ack.Checkpoint.Checkpoint)
-				require.Equal(t, result.Certificate.Outcome.Record, stored.Result.Certificate.Outcome.Record)
+				requireSameOutcome(t, result.Certificate, stored.Result.Certificate)
 			}
 			status, err := c.client.GetStatus(c.ctx)
 			require.NoError(t, err)

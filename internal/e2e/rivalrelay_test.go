@@ -143,8 +143,11 @@ func TestRivalRelayCannotHarmItsCarrier(t *testing.T) {
 // A relay adds the lifetime of its batches to this clock, so they expire only if it is the log's.
 func TestCarrierSendsTheLogClock(t *testing.T) {
 	r := startRivalRelay(t)
-	device, _ := r.enrollDevice(0, "camera")
-	earlier := r.runJob(device, 1).Certificate.Outcome.Checkpoint.Checkpoint
+	device, identity := r.enrollDevice(0, "camera")
+	logOutcome := func(seed uint64) record.Checkpoint {
+		return r.fetchJob(identity, r.runJob(device, seed).JobID, 0).Result.Certificate.Outcome.Checkpoint.Checkpoint
+	}
+	earlier := logOutcome(1)
 	var clockMs uint64
 	waitUntil(r.ctx, t, func() error {
 		_, clock, err := r.dialCarrier(r.key)
@@ -154,7 +157,7 @@ func TestCarrierSendsTheLogClock(t *testing.T) {
 		}
 		return nil
 	})
-	require.LessOrEqual(t, clockMs, r.runJob(device, 2).Certificate.Outcome.Checkpoint.Checkpoint.ClockMs)
+	require.LessOrEqual(t, clockMs, logOutcome(2).ClockMs)
 }
 
 // discardingHandler is the upload.Handler of a node that only sends.

@@ -139,7 +139,7 @@ func (e *Executor) UpdateState(commit *consensus.Commit) Step {
 		}
 		blocks[index] = scheduler.Block{Author: block.Header.Author, Round: block.Header.Round, Payload: parsed}
 	}
-	step.Result = e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, Blocks: blocks})
+	step.Result = e.scheduler.Apply(scheduler.Commit{Height: e.height + 1, ClockMs: commit.ClockMs, WallTimeMs: commit.WallTimeMs, Blocks: blocks})
 	e.endEpochIfReady(step.Result)
 	if len(step.Result.Records) > 0 || commit.Position != nil {
 		e.height++

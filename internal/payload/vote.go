@@ -19,6 +19,8 @@ type Vote struct {
 	record.Vote
 	// OutputDigest is zero, or else the plain SHA-256 of an output that the vote omits.
 	OutputDigest record.Digest
+	// AcceptanceNonce is zero unless this is the one vote of that acceptance.
+	AcceptanceNonce record.Nonce
 	// Key makes the signature check stateless. The scheduler compares it with the key of the assigned worker.
 	Key record.PublicKey
 	// Signature covers GetWorkerVote.
@@ -27,7 +29,12 @@ type Vote struct {
 
 // SignVote signs vote with its worker's key.
 func SignVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote) Vote {
-	signed := Vote{Vote: vote, Key: record.GetPublicKey(key)}
+	return SignAcceptedVote(id, key, vote, record.Nonce{})
+}
+
+// SignAcceptedVote is SignVote for the acceptance with nonce.
+func SignAcceptedVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote, nonce record.Nonce) Vote {
+	signed := Vote{Vote: vote, AcceptanceNonce: nonce, Key: record.GetPublicKey(key)}
 	signed.Signature = id.Sign(key, new(signed.GetWorkerVote(id)))
 	return signed
 }
@@ -39,7 +46,7 @@ func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
 
 // BuildWorkerVote is GetWorkerVote for a known commitment.
 func (v *Vote) BuildWorkerVote(commitment record.Digest) record.WorkerVote {
-	return record.WorkerVote{RequestDigest: v.RequestDigest, Worker: v.Worker, KernelRevision: kernel.Revision, Commitment: commitment}
+	return record.WorkerVote{RequestDigest: v.RequestDigest, Worker: v.Worker, AcceptanceNonce: v.AcceptanceNonce, KernelRevision: kernel.Revision, Commitment: commitment}
 }
 
 // computeCommitments hashes an output once for consecutive votes that share it.
@@ -131,6 +138,7 @@ func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
 		c.Failf("a vote must omit its request digest and output exactly if they repeat, and has no output digest of zero")
 	}
 	v.Worker.Code(c)
+	v.AcceptanceNonce.Code(c)
 	v.Key.Code(c)
 	v.Signature.Code(c)
 }

@@ -411,23 +411,6 @@ func TestRelayFinishesAJobThatAnotherHasLogged(t *testing.T) {
 	}
 }
 
-func TestEarlyOutcomeWithoutAnAckChangesNothing(t *testing.T) {
-	p := newPort(t, 1)
-	j := p.submit("a", time.Millisecond)
-	var sendOutcome func()
-	sendOutcome = func() {
-		if tag, isFollowed := p.seats[0].followed[j]; isFollowed {
-			p.relay.HandleEarlyAnswer(p.now, 0, &deviceprotocol.Answer{Kind: deviceprotocol.AnswerOutcome, Tag: tag})
-		} else {
-			p.schedule(100*time.Microsecond, sendOutcome)
-		}
-	}
-	sendOutcome()
-	require.Len(t, p.runUntilIdle(), 1)
-	require.Zero(t, p.relay.GetStats())
-}
-
-// Three seats are faulty, so a race without the present carrier could have no honest one.
 func TestRivalCarrierStaysInItsRaces(t *testing.T) {
 	forEachSeed(t, func(p *port) {
 		p.seats[0].isSilent, p.seats[1].isSilent, p.seats[2].isSilent = true, true, true

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -49,28 +48,26 @@ const (
 	KindDeviceKeys
 	KindKernels
 	KindObservations
-	// KindEcho has no body.
-	KindEcho
-	KindEarlyProofs
 	KindRevokedWorkers
 	KindPlacementSettings
 	KindProposals
+	KindEndorsements
+	KindDelegations
 )
 
 // Delivery is what a relay gives a seat.
 type Delivery struct {
 	// Batch may be nil. Tags has one element for each of its submissions, under which the seat answers.
-	Batch   *payload.RelayBatch
-	Tags    []uint32
-	Watches []Watch
-	Votes   []payload.Vote
+	Batch              *payload.RelayBatch
+	Tags               []uint32
+	Watches            []Watch
+	Votes              []payload.Vote
+	EndorsementQueries []EndorsementQuery
 	// CanceledTags end subscriptions.
 	CanceledTags []uint32
 	// Observations and ProposalQueries go only to the own seat.
 	Observations    Observations
 	ProposalQueries []ProposalQuery
-	// IsProbe asks for an Echo. IsDistant asks for early proofs, until a delivery without it.
-	IsProbe, IsDistant bool
 }
 
 // Watch asks for the proofs of a request that this seat need not propose.
@@ -97,10 +94,9 @@ func (d *Delivery) Code(c *codec.Codec) {
 		c.Failf("delivery has %d votes, the limit is %d", len(d.Votes), MaxDeliveryItems)
 	}
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
+	codec.List(c, "endorsement queries", &d.EndorsementQueries, MaxDeliveryItems, (*EndorsementQuery).Code)
 	d.Observations.Code(c)
 	codec.List(c, "proposal queries", &d.ProposalQueries, MaxDeliveryItems, (*ProposalQuery).Code)
-	c.Bool(&d.IsProbe)
-	c.Bool(&d.IsDistant)
 }
 
 // GetSubmissions returns those of the batch, if any.
@@ -143,7 +139,7 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 	return codec.Decode(body, value)
 }
 
-// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Echo, *earlyproof.Message, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations.
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations.
 // A seat sends the last five only to its own workers, and *RevokedWorkers only to the others.
 func ReceiveFromSeat(conn *transport.Conn) (codec.Value, error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
@@ -158,12 +154,10 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	switch kind {
 	case KindAnswers:
 		message = new(deviceprotocol.AnswerBatch)
-	case KindEcho:
-		message = new(Echo)
-	case KindEarlyProofs:
-		if message = new(earlyproof.Message); len(body) > earlyproof.MaxMessageBytes {
-			return nil, fmt.Errorf("early proofs have %d bytes, the limit is %d", len(body), earlyproof.MaxMessageBytes)
-		}
+	case KindEndorsements:
+		message = new(Endorsements)
+	case KindDelegations:
+		message = new(Delegations)
 	case KindClock:
 		message = new(Clock)
 	case KindFleet:
@@ -187,12 +181,6 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	}
 	return message, codec.Decode(body, message)
 }
-
-// Echo answers Delivery.IsProbe.
-type Echo struct{}
-
-// Code lists no field.
-func (*Echo) Code(*codec.Codec) {}
 
 // Clock is the log time of the seat's last commit. It is not a Unix time.
 type Clock struct{ TimeMs uint64 }

@@ -13,6 +13,8 @@ type Commit struct {
 	Height uint64
 	// ClockMs is the log clock.
 	ClockMs uint64
+	// WallTimeMs is that of the checkpoint. It decides nothing.
+	WallTimeMs uint64
 	// Blocks must include those with an empty payload, which show that their author's seat is live.
 	Blocks []Block
 }
@@ -50,6 +52,8 @@ type Result struct {
 	CarriedEntries [record.OwnerCount][record.OwnerCount]uint32
 	// LargeOutputDigests has the output digest of each counted vote whose output is large, by the vote's commitment.
 	LargeOutputDigests map[record.Digest]record.Digest
+	// ClosingJobs are the direct jobs whose closes the log begins to await.
+	ClosingJobs []record.Digest
 	// Contradictions are rate-limited for each accused owner.
 	Contradictions []Contradiction
 }

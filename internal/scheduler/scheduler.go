@@ -47,6 +47,7 @@ type Scheduler struct {
 
 	// departingOwners are those that an accepted amendment replaces.
 	departingOwners []record.Owner
+	isEpochEnding   bool
 
 	output output
 	// blocks and postponedVotes are empty outside Apply.
@@ -58,7 +59,7 @@ type Scheduler struct {
 type output struct {
 	// Result is nil outside Apply.
 	*Result
-	height uint64
+	height, wallTimeMs uint64
 	// committee is that of the last Apply, also for the records of EndEpoch.
 	committee record.Committee
 	stats     Stats
@@ -103,6 +104,7 @@ func (s *Scheduler) setManifest(m *manifest.Manifest) {
 func (s *Scheduler) Apply(commit Commit) *Result {
 	result := &Result{Height: commit.Height}
 	s.output.Result, s.output.height, s.output.committee = result, commit.Height, s.manifest.GetCommittee()
+	s.output.wallTimeMs = commit.WallTimeMs
 	s.advanceClock(int64(min(commit.ClockMs, codec.MaxSafeInteger)))
 	s.readBlocks(commit.Blocks)
 	s.reserveResult()
@@ -111,6 +113,7 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.forEachBlock((*Scheduler).applyApprovalChanges)
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)
 	s.updateSilence()
+	s.forEachBlock((*Scheduler).applyCloses)
 	s.forEachBlock((*Scheduler).applyVotes)
 	s.forEachBlock((*Scheduler).applyDeclinesAndInputReports)
 	s.jobs.runTimers()

@@ -16,7 +16,7 @@ import (
 const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
-	minSnapshotVersion = 43
+	minSnapshotVersion = 45
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -107,7 +107,7 @@ func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
 	author, group := &s.authors[owner], &s.fleet.Groups[owner]
 	author.budget.Code(c)
 	c.Uint64(&author.lastRound)
-	codeIntegers(c, &author.lastBlockMs, &s.accusations[owner].nextContradictionMs, &s.directories[owner].reservedCount, &group.LastVoteMs, &s.jobs.nextShadowsMs[owner])
+	codeIntegers(c, &author.lastBlockMs, &s.accusations[owner].nextContradictionMs, &s.directories[owner].reservedCount, &group.LastVoteMs, &s.jobs.nextShadowsMs[owner], &s.jobs.nextDirectMs[owner])
 	s.accusations[owner].codeEvidence(c)
 	c.Bool(&group.IsSilent)
 }
@@ -165,6 +165,7 @@ func (j *job) codeIdentity(c *codec.Codec) {
 }
 
 func (j *job) code(c *codec.Codec) {
+	codec.Optional(c, "direct state", &j.direct, (*directState).code)
 	j.codeIdentity(c)
 	codeIntegers(c, &j.firstVoteMs, &j.retryMs, &j.wakeMs, &j.extraOutputBytes)
 	c.Bool(&j.isRelayed)

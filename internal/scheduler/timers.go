@@ -103,7 +103,9 @@ func (t *tracker) computeWakeMs(j *job) int64 {
 // runTimers leaves the rest to the review of each job whose timer has expired.
 func (t *tracker) runTimers() {
 	for j := t.table.oldest; j != nil && t.clock.nowMs-j.assignedMs >= DeadlineMs; j = j.next {
-		if !j.hasEnded {
+		if !t.requireCloses(j) {
+			continue
+		} else if !j.hasEnded {
 			t.failJob(j)
 		}
 		for r := range j.iteratePendingRuns {

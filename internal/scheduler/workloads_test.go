@@ -20,6 +20,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"delegations":         runDelegations,
 	"late-forgery":        runLateForgery,
 	"relay-batches":       runRelayBatches,
+	"direct-jobs":         runDirectJobs,
 	"relay-hedges":        runRelayHedges,
 	"waiting-requests":    runWaitingRequests,
 	"relay-without-seats": runRelayWithoutSeats,

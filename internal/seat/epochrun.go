@@ -66,7 +66,7 @@ func (s *seat) newEpochRun(epochConfig *config.Seat) *epochRun {
 		Manifest: m, Owner: owner, Logger: logger, State: s.state, Mempool: s.mempool, Intake: s.intake, Dispatcher: s.dispatcher, Carrier: s.carrier,
 		Finalizer: finalizer.New(finalizer.Config{
 			Manifest: m, Owner: owner, SigningKey: epochConfig.SigningKey, Peers: run.peers, Ledger: s.ledger, Snapshots: s.snapshots,
-			SignedHeight: s.signedHeight, Publish: s.publishStep, PublishSignature: s.carrier.PublishSignature, ReportEvidence: s.evidence.ReportEvidence,
+			SignedHeight: s.signedHeight, Publish: s.publishStep, ReportEvidence: s.evidence.ReportEvidence,
 			ReportSnapshot: func(position []byte) error { return run.engine.ReportSnapshot(position) },
 			PruneWAL:       func(position []byte) error { return run.engine.Prune(position) },
 			EndEpoch:       func(last *statesync.Snapshot) { run.computed <- last },
@@ -97,6 +97,9 @@ func (s *seat) newSyncClient(epochConfig *config.Seat) *statesync.Client {
 func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot, isComputed bool) error {
 	m, run := epochConfig.Manifest, s.newEpochRun(epochConfig)
 	isNewWAL, err := s.directory.prepareWAL(m, epochConfig.Owner)
+	if isNewWAL && err == nil {
+		err = s.endorsements.SetComplete() // No direct job outlasts its epoch.
+	}
 	if err = cmp.Or(err, s.directory.storeProofs(m)); err != nil {
 		return err
 	}
@@ -106,7 +109,7 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 		Application:    applyWrapper[engine.Application](run.application, s.options.WrapApplication),
 		MarkRecovering: s.isDistrusted.Load(), IsFirstStart: isNewWAL && s.precedesNextEpoch.Load(), Logger: s.options.Logger,
 		MinRoundDuration: epochConfig.MinRoundTime, BurstRounds: consensus.JobBurstRounds,
-		WrapSigner: s.options.WrapSigner,
+		WrapSigner: s.options.WrapSigner, ReportRecovering: s.endorsements.SetIncomplete,
 	}
 	if snapshot != nil {
 		if engineConfig.Position, err = run.application.InstallSnapshot(snapshot); err != nil {

@@ -34,6 +34,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/disagreement"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
+	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
@@ -76,6 +77,8 @@ type seat struct {
 	intake        *intake.Intake
 	dispatcher    *dispatch.Dispatcher
 	carrier       *carrier.Carrier
+	endorser      *endorser.Endorser
+	endorsements  *endorser.DiskStore
 	evidence      *replica.EvidenceProposer
 	enroller      *replica.Enroller
 	foreignKeys   *replica.ForeignKeyFile
@@ -144,6 +147,10 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 	if err := s.checkLedgerEnd(); err != nil {
 		return err
 	}
+	if err := s.openEndorsements(); err != nil {
+		return err
+	}
+	defer s.endorsements.Close()
 	if err := s.connectParts(epochConfig); err != nil {
 		return err
 	}
@@ -201,7 +208,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
 	s.enroller = replica.NewEnroller(s.state, s.mempool, s.ledger)
-	if err := s.loadForeignKeys(); err != nil {
+	if err := errors.Join(s.loadForeignKeys(), s.createEndorser()); err != nil {
 		return err
 	}
 	s.recorder = jobtrace.NewRecorder(s.options.Tracer, historyEventCount)
@@ -219,6 +226,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.intake.Window, Logger: logger, WrapAnswerWriter: s.options.WrapAnswerWriter,
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsDeviceReserved: s.state.IsDeviceReserved,
+		MayDenyOutcome:   s.endorser.MayDenyOutcome,
 		FetchInput:       s.fetchInput,
 		ListKernels:      s.listKernels,
 		ListRelays:       s.listRelays,
@@ -226,7 +234,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Recorder:         s.recorder,
 	})
 	s.carrier = carrier.New(carrier.Config{
-		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed,
+		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed, Endorser: s.endorser,
 		Placement: convertPlacement(s.config.Placement), RequestProposals: s.intake.RequestProposals,
 		OpenFollower: func(ctx context.Context, send func([]byte) error, abort func()) carrier.Follower {
 			return s.deviceAPI.OpenFollower(ctx, send, abort)
@@ -299,6 +307,6 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 		func(ctx context.Context) error {
 			return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig))
 		},
-		adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.carrier.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
+		s.endorser.Run, adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.carrier.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
 	return group.Wait()
 }

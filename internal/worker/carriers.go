@@ -10,7 +10,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
@@ -34,8 +33,6 @@ type carrierLink struct {
 	// wake is nil while there is no connection.
 	wake  chan struct{}
 	queue []relay.SendToSeat
-	// probeTime is the relay's time of the probe that awaits its echo, or 0.
-	probeTime time.Duration
 }
 
 func (l *carrierLink) queueLocked(message relay.SendToSeat) {
@@ -91,11 +88,8 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 	}
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
 	wake := make(chan struct{}, 1)
-	w.resetEarlyProofs(seat)
 	w.mutex.Lock()
-	if w.carriers[seat] = (carrierLink{wake: wake}); w.distance.IsDistant() {
-		w.carriers[seat].queueLocked(relay.SendToSeat{})
-	}
+	w.carriers[seat] = carrierLink{wake: wake}
 	w.mutex.Unlock()
 	var sender sync.WaitGroup
 	sender.Go(func() { w.sendDeliveries(conn, seat, wake) })
@@ -116,8 +110,10 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 		}
 		if err != nil {
 			return err
-		} else if early, isEarly := message.(*earlyproof.Message); isEarly {
-			w.handleEarlyProofs(seat, early)
+		} else if endorsements, isDirect := message.(*relayprotocol.Endorsements); isDirect {
+			if err := w.handleEndorsements(seat, endorsements); err != nil {
+				return err
+			}
 		} else {
 			w.applySeatMessage(seat, message)
 		}
@@ -148,7 +144,7 @@ func (w *worker) sendDeliveries(conn *transport.Conn, seat record.Owner, wake <-
 }
 
 func (w *worker) signDelivery(seat record.Owner, delivery *relayprotocol.Delivery) *relayprotocol.Delivery {
-	if w.addProbe(seat, delivery); w.Interceptor != nil {
+	if w.Interceptor != nil {
 		w.Interceptor.EditDelivery(seat, delivery)
 	}
 	if delivery.Batch != nil {
@@ -204,8 +200,6 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 		}
 	case *relayprotocol.RevokedWorkers:
 		w.setRevokedWorkersLocked(seat, *message)
-	case *relayprotocol.Echo:
-		w.handleEchoLocked(seat, now)
 	case *relayprotocol.Clock:
 		w.relay.HandleClock(now, seat, message.TimeMs)
 	}
@@ -215,6 +209,8 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 	switch message := message.(type) {
 	case *relayprotocol.Fleet:
 		w.setFleetLocked(message)
+	case *relayprotocol.Delegations:
+		w.relay.SetDelegations(message)
 	case *relayprotocol.PlacementSettings:
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Proposals:

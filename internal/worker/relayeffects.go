@@ -24,6 +24,7 @@ func (w *worker) createRelay() {
 	}
 	w.relay = relay.New(w.config.Owner, w.publicKey, policy)
 	w.replica = relay.NewReplica(w.relay, w.slots, w.config.Slots)
+	w.enableDirectJobs()
 	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
 	w.backlogTurns = make(chan struct{}, 1)
 	w.connectOwnSeat, w.connectRivalSeats = sync.OnceFunc(func() { close(w.ownSeatFound) }), sync.OnceFunc(func() { close(w.rivalSeatsNeeded) })

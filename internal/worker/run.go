@@ -92,6 +92,7 @@ func (w *worker) startRunLocked(t *task) {
 		return
 	}
 	request, input, vote := t.Request, t.input, record.Vote{RequestDigest: t.RequestDigest, Worker: w.getWorkerID(t)}
+	nonce := w.replica.TakeNonce(t.RequestDigest)
 	t.gate = work.Gate{}
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
@@ -103,7 +104,7 @@ func (w *worker) startRunLocked(t *task) {
 		var signed payload.Vote
 		var err error
 		if vote.Output, err = w.runKernel(w.startOverrunWatch(ctx, t), request, input); err == nil {
-			signed = payload.SignVote(w.config.Manifest.ID(), w.config.Key, vote)
+			signed = payload.SignAcceptedVote(w.config.Manifest.ID(), w.config.Key, vote, nonce)
 		}
 		w.finishRun(ctx, t, signed, err)
 	})

@@ -30,7 +30,6 @@ import (
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/config"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -160,16 +159,11 @@ type worker struct {
 	replica      *relay.Replica
 	carriers     [record.OwnerCount]carrierLink
 	fleetSources fleetSources
-	distance     earlyproof.DistanceMeter
 	// relayTimerAt is when relayTimer fires, or 0.
 	relayTimer   *time.Timer
 	relayTimerAt time.Duration
 
 	isIdleReviewScheduled bool
-
-	// assemblerMutex is taken before mutex.
-	assemblerMutex sync.Mutex
-	assembler      *earlyproof.Assembler // guarded by assemblerMutex
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test
@@ -228,9 +222,9 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		options.Counters = new(Counters)
 	}
 	w := &worker{
-		config:        cfg,
-		Options:       options,
-		assembler:     earlyproof.NewAssembler(cfg.Manifest),
+		config:  cfg,
+		Options: options,
+
 		recorder:      jobtrace.NewRecorder(options.Tracer, historyEventCount),
 		publicKey:     record.GetPublicKey(cfg.Key),
 		server:        transport.NewServer(cfg.Key),

@@ -1,4 +1,5 @@
 import { areBytesEqual, encodeHex, requireCondition } from "./bytes.js";
+import { DIRECT_VERSION, decodeAck, decodeEndorsements, verifyEndorsements } from "./direct.js";
 import { TAGS, VERSION_2_MARKER, encodeBytes, encodeLayout, encodeList, encodeU53, encodeU8 } from "./layout.js";
 import { computeDigest } from "./merkle.js";
 import { JOB_FIELDS, encodeJobID, encodeRequest } from "./request.js";
@@ -31,7 +32,7 @@ const STATUSES = /** @type {const} */ ([
 export const WORKER_VOTES_VERSION = 3;
 
 const decodeSeatVote = defineObject({ ...VOTE_FIELDS, height: decodeU53 });
-const decodeWorkerVote = defineObject({ ...WORKER_VOTE_FIELDS, height: decodeU53 });
+const decodeWorkerVote = defineObject({ ...WORKER_VOTE_FIELDS, height: defineOptional(decodeU53) });
 
 /** @param {unknown} value @param {string} path */
 function decodeVote(value, path) {
@@ -40,7 +41,7 @@ function decodeVote(value, path) {
 
 export const decodeCertificate = defineObject({
   format: defineEnum(["tallyport-certificate"]),
-  version: defineInteger(1, WORKER_VOTES_VERSION),
+  version: defineInteger(1, DIRECT_VERSION),
   consortium_id: decodeDigest,
   ...JOB_FIELDS,
   status: defineEnum(STATUSES),
@@ -49,14 +50,16 @@ export const decodeCertificate = defineObject({
   job_key: defineOptional(decodeDigest),
   committee: defineOptional(decodeCommittee),
   votes: defineList(VOTE_QUORUM, decodeVote),
-  outcome: defineObject({ index: decodeU32, path: decodePath }),
-  checkpoint: decodeCheckpoint,
+  outcome: defineOptional(defineObject({ index: decodeU32, path: decodePath })),
+  checkpoint: defineOptional(decodeCheckpoint),
+  ack: defineOptional(decodeAck),
+  endorsements: defineOptional(decodeEndorsements),
   epoch_proofs: decodeEpochProofs,
 }, { epoch_proofs: [] });
 
 /**
  * @param {Manifest} manifest
- * @param {Pick<Certificate, "job_id" | "status" | "committee"> & {votes: {owner: string, worker: number, height: number}[]}} outcome
+ * @param {Pick<Certificate, "job_id" | "status" | "committee"> & {votes: {owner: string, worker: number, height?: number}[]}} outcome
  * @param {Bytes} requestDigest
  * @param {Bytes} output as the log holds it
  */
@@ -67,7 +70,10 @@ export function encodeOutcome(manifest, { job_id, status, committee, votes }, re
     requestDigest,
     encodeU8(STATUSES.indexOf(status) + 1),
     encodeBytes(output, committee ? 4 : 2),
-    encodeList(votes, (vote) => [...encodeWorker(manifest, vote), encodeU53(vote.height)]),
+    encodeList(votes, (vote) => {
+      requireCondition(vote.height !== undefined, `the vote of ${vote.owner} has no height`);
+      return [...encodeWorker(manifest, vote), encodeU53(vote.height)];
+    }),
   ]);
 }
 
@@ -77,10 +83,10 @@ export function encodeOutcome(manifest, { job_id, status, committee, votes }, re
  */
 export async function verifyCertificate(manifest, certificate) {
   const { version, status, request, committee, votes, outcome, checkpoint } = certificate;
-  const [output, hasWorkerVotes] = [await verifyOpening(manifest.id, certificate), version === WORKER_VOTES_VERSION];
+  const [output, hasWorkerVotes] = [await verifyOpening(manifest.id, certificate), version >= WORKER_VOTES_VERSION];
   requireCondition(
     hasWorkerVotes ? committee : !committee && !request.nonce && output.length <= MAX_OUTPUT_BYTES,
-    `a file has a committee exactly in version ${WORKER_VOTES_VERSION}, and only then a nonce or an output of over ${MAX_OUTPUT_BYTES} bytes`,
+    `a file has a committee exactly from version ${WORKER_VOTES_VERSION}, and only then a nonce or an output of over ${MAX_OUTPUT_BYTES} bytes`,
   );
   const committeeEpoch = manifest.committeeEpoch ?? 0;
   requireCondition(!committee || committee.epoch === committeeEpoch, `the committee is of epoch ${committee?.epoch}, but the file proves that of epoch ${committeeEpoch}`);
@@ -92,11 +98,23 @@ export async function verifyCertificate(manifest, certificate) {
   }
   const requestDigest = await computeDigest(encodeRequest(manifest, certificate));
   for (const vote of votes) {
-    requireCondition("key" in vote === hasWorkerVotes, `a vote has a key exactly in version ${WORKER_VOTES_VERSION}`);
+    requireCondition("key" in vote === hasWorkerVotes, `a vote has a key exactly from version ${WORKER_VOTES_VERSION}`);
     if ("key" in vote) await verifyWorkerVote(manifest, vote, requestDigest, await computeCommitment(manifest, vote.owner, requestDigest, output));
     else await verifyVote(manifest, vote, requestDigest, output);
   }
+  if (version === DIRECT_VERSION) return verifyEndorsements(manifest, certificate, requestDigest, output);
+  requireCondition(outcome && checkpoint && !certificate.ack && !certificate.endorsements, `version ${version} has outcome and checkpoint, and no ack or endorsements`);
   await verifyRecord(manifest, encodeOutcome(manifest, certificate, requestDigest, output), outcome, checkpoint, "outcome");
+}
+
+/**
+ * Returns the epoch, height and wall time of the certificate's outcome, or in a direct one of its ack.
+ * @param {Certificate} certificate
+ */
+export function getPosition({ checkpoint, ack }) {
+  const position = checkpoint ?? ack;
+  requireCondition(position, "the certificate has neither a checkpoint nor an ack");
+  return position;
 }
 
 /**

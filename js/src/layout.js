@@ -21,6 +21,7 @@ export const TAGS = {
   workerVote: 22,
   countedVote: 23,
   sealKey: 24,
+  triple: 27,
 };
 
 /**

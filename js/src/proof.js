@@ -1,5 +1,5 @@
 import { areBytesEqual, encodeHex, quoteText, requireCondition } from "./bytes.js";
-import { WORKER_VOTES_VERSION, decodeCertificate, verifyCertificate, verifyInput } from "./certificate.js";
+import { WORKER_VOTES_VERSION, decodeCertificate, getPosition, verifyCertificate, verifyInput } from "./certificate.js";
 import { followCommitteeProofs, followEpochProofs } from "./epochs.js";
 import { decodeEvidence, verifyEvidence } from "./evidence.js";
 import { parseJSON } from "./json.js";
@@ -28,8 +28,8 @@ export async function verifyProof(manifest, content, input) {
   );
   const isVersionValid = value instanceof Map && value.has("epoch_proofs") ? proof.version > 1 && proof.epoch_proofs.length > 0 : proof.version !== 2;
   requireCondition(isVersionValid, "version 1 allows no epoch_proofs, version 2 needs some, and an empty list must be omitted");
-  const epoch = proof.format === "tallyport-certificate" && proof.version === WORKER_VOTES_VERSION
-    ? await followCommitteeProofs(manifest, proof.epoch_proofs, proof.checkpoint.epoch)
+  const epoch = proof.format === "tallyport-certificate" && proof.version >= WORKER_VOTES_VERSION
+    ? await followCommitteeProofs(manifest, proof.epoch_proofs, getPosition(proof).epoch)
     : await followEpochProofs(manifest, proof.epoch_proofs);
   if (proof.format === "tallyport-evidence") {
     requireCondition(input === undefined, "an input can be checked only against a certificate, and this is evidence");

@@ -68,7 +68,7 @@ export function encodeVote(manifest, vote, requestDigest, output) {
 
 /**
  * @param {Manifest} manifest
- * @param {Vote} vote
+ * @param {Pick<Vote, "epoch" | "owner" | "vote_count" | "votes_root">} vote
  */
 export function encodeVoteBatch(manifest, vote) {
   const fields = [encodeU32(vote.epoch), encodeOwner(manifest, vote.owner), encodeU32(vote.vote_count), vote.votes_root];

@@ -1,5 +1,6 @@
 // States what a verified file proves and what it does not, for the command line and the page.
 import { encodeHex, escapeUnprintable } from "./bytes.js";
+import { getPosition } from "./certificate.js";
 
 /**
  * @typedef {object} Summary
@@ -39,7 +40,7 @@ export function summarizeProof(manifest, proof, { isInputChecked = false, isIDCh
   const summary =
     proof.format === "tallyport-evidence" ? summarizeEvidence(proof) : summarizeCertificate(proof, isInputChecked);
   summary.facts.push(["Consortium", manifest.name], ["Consortium ID", encodeHex(manifest.id)]);
-  const epoch = proof.format === "tallyport-evidence" ? proof.epoch_proofs.length : proof.checkpoint.epoch;
+  const epoch = proof.format === "tallyport-evidence" ? proof.epoch_proofs.length : getPosition(proof).epoch;
   if (epoch > 0) summary.facts.push(["Amendments since the founding", String(epoch)]);
   const idAdvice = isIDChecked
     ? "The manifest has the ID that you gave."
@@ -88,7 +89,9 @@ function summarizeCertificate(certificate, isInputChecked) {
  * @param {import("./certificate.js").Certificate} certificate
  * @param {boolean} isInputChecked
  */
-function listCertificateFacts({ job_id, status, output, request, votes, checkpoint }, isInputChecked) {
+function listCertificateFacts(certificate, isInputChecked) {
+  const { job_id, status, output, request, votes, checkpoint, endorsements } = certificate;
+  const { height, wall_time_ms } = getPosition(certificate);
   /** @type {Summary["facts"]} */
   const facts = [
     ["Job", job_id],
@@ -102,8 +105,8 @@ function listCertificateFacts({ job_id, status, output, request, votes, checkpoi
     ["Claimed reference", escapeBackslashes(request.reference)],
     ["Claimed capture time", request.capture_time_ms === 0 ? "" : formatTime(request.capture_time_ms)],
     ["Computed by", votes.map((vote) => vote.owner).join(", ")],
-    ["Logged", `at height ${checkpoint.height}, ${formatTime(checkpoint.wall_time_ms)} by the seats' clocks`],
-    ["Log signed by", checkpoint.signatures.map((signed) => signed.owner).join(", ")],
+    [checkpoint ? "Logged" : "Assigned", `at height ${height}, ${formatTime(wall_time_ms)} by the seats' clocks`],
+    [checkpoint ? "Log signed by" : "Endorsed by", (checkpoint?.signatures ?? endorsements ?? []).map((signed) => signed.owner).join(", ")],
   ];
   return facts.filter(([, value]) => value !== "");
 }

@@ -68,7 +68,7 @@ test("builds every layout and hash of layouts.json", async () => {
   const requestLayout = encodeRequest(manifest, certificate);
   const requestDigest = await computeDigest(requestLayout);
   const [vote, output] = [certificate.votes[1], Buffer.from(certificate.output)];
-  assert.ok("votes_root" in vote);
+  assert.ok("votes_root" in vote && certificate.checkpoint);
   const outcomeLayout = encodeOutcome(manifest, certificate, requestDigest, output);
   const voteLayout = encodeVote(manifest, vote, requestDigest, output);
   const actual = Object.entries({

@@ -60,7 +60,9 @@ def iterate_edits(container):
             yield from iterate_edits(value)
 
 
-@pytest.mark.parametrize("name", ["certificate", "worker-votes-named-inputs", "sealed-and-opened", "evidence-conflicting-blocks", "evidence-forged-vote"])
+@pytest.mark.parametrize(
+    "name", ["certificate", "worker-votes-named-inputs", "direct", "sealed-and-opened", "evidence-conflicting-blocks", "evidence-forged-vote"]
+)
 def test_every_value_is_covered(vector_manifest, name):
     file = json.loads(read_vector(f"valid/{name}.json"))
     accepted = []

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/lab/faults"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
@@ -42,7 +41,7 @@ type heldDelivery struct {
 type faultyCarrier struct {
 	seat                                       *faultySeat
 	censor, hold, replay, ignore, lieAboutTime *behavior
-	equivocate, withhold                       *behavior
+	equivocate, withhold, delay                *behavior
 	needRequests                               []*behavior
 
 	mutex sync.Mutex
@@ -55,7 +54,7 @@ func newFaultyCarrier(s *faultySeat) *faultyCarrier {
 	return &faultyCarrier{
 		seat: s, censor: s.newBehavior(faults.Censor), hold: s.newBehavior(faults.HoldBatches), replay: s.newBehavior(faults.ReplayBatches),
 		ignore: s.newBehavior(faults.IgnoreRelays), lieAboutTime: s.newBehavior(faults.LieAboutTime), needRequests: s.listRequestBehaviors(),
-		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks),
+		equivocate: s.newBehavior(faults.Equivocate), withhold: s.newBehavior(faults.WithholdBlocks), delay: s.newBehavior(faults.DelayBlocks),
 	}
 }
 
@@ -77,6 +76,9 @@ func (c *faultyCarrier) selectBehavior(relay record.WorkerID, delivery event) *b
 // InterceptDelivery implements carrier.Interceptor.
 func (c *faultyCarrier) InterceptDelivery(relay record.WorkerID, delivery *relayprotocol.Delivery, take func()) {
 	defer take()
+	if c.withhold.isActive() || c.delay.isActive() {
+		delivery.EndorsementQueries = nil
+	}
 	draw := event{key: rand.Uint64(), affectedOwners: []record.Owner{relay.Owner}}
 	if delivery.Batch != nil && c.replay.findFault(draw) != nil {
 		c.holdDelivery(c.replay, delivery)
@@ -153,17 +155,4 @@ func (c *faultyCarrier) EditClock(clock *relayprotocol.Clock) {
 		clock.TimeMs = period % 2 * codec.MaxSafeInteger
 		c.lieAboutTime.countVariant("carrier_clock")
 	}
-}
-
-// FilterEarlyProofs implements carrier.Interceptor.
-func (c *faultyCarrier) FilterEarlyProofs(message *earlyproof.Message) bool {
-	if c.equivocate.isActive() {
-		message.Signature[0]++
-		c.equivocate.countVariant("early_proof")
-	}
-	if c.withhold.isActive() {
-		c.withhold.countVariant("early_proof")
-		return false
-	}
-	return true
 }

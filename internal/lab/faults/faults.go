@@ -94,6 +94,7 @@ const (
 	OverstateWaits      Behavior = "overstate_waits"
 	FloodHedges         Behavior = "flood_hedges"
 	FalsifyReplies      Behavior = "falsify_replies"
+	FalsifyNonces       Behavior = "falsify_nonces"
 )
 
 // Behaviors lists every Behavior.
@@ -103,7 +104,7 @@ var Behaviors = []Behavior{
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,
-	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges, FalsifyReplies,
+	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges, FalsifyReplies, FalsifyNonces,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.

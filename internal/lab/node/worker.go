@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -30,6 +31,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	if p.plan.TransferOnly {
 		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network, p.logger) })
 	}
+	workerConfig.DirectCertificates = cmp.Or(os.Getenv("TALLYPORT_DIRECT"), workerConfig.DirectCertificates)
 	worker.AddNetworkThread(workerConfig.Slots)
 	stats := new(worker.Counters)
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
@@ -26,6 +25,8 @@ const (
 	lieFalseProofs     lie = "FalseProofs"
 	lieWithheldAnswers lie = "WithheldAnswers"
 	lieLateAnswers     lie = "LateAnswers"
+	lieFalseCloses     lie = "FalseCloses"
+	lieWithheldCloses  lie = "WithheldCloses"
 	// These are a replica's. Relays and devices withhold inputs too.
 	lieWithheldRuns     lie = "WithheldRuns"
 	lieForgedOutputs    lie = "ForgedOutputs"
@@ -36,6 +37,7 @@ const (
 	lieWithheldReceipts lie = "WithheldReceipts"
 	lieCorruptInputs    lie = "CorruptInputs"
 	lieWithheldInputs   lie = "WithheldInputs"
+	lieFalseNonces      lie = "FalseNonces"
 	// These are a relay's.
 	lieUnloggedJobs      lie = "UnloggedJobs"
 	lieUnacceptedWorkers lie = "UnacceptedWorkers"
@@ -43,13 +45,15 @@ const (
 	lieRepeatedOffers    lie = "RepeatedOffers"
 	lieFloodedHedges     lie = "FloodedHedges"
 	lieJunkEntries       lie = "JunkEntries"
+	lieHiddenVotes       lie = "HiddenVotes"
+	lieFalseTriples      lie = "FalseTriples"
 )
 
 var allLies = []lie{
 	lieHeldBatches, lieReplayedBatches, lieDroppedBatches, lieDroppedVotes, lieRepeatedVotes, lieFalseClocks, lieFalseDenials, lieFalseProofs,
 	lieWithheldAnswers, lieLateAnswers, lieWithheldRuns, lieForgedOutputs, lieFalseReplies, lieDroppedMessages, lieLateMessages, lieFalseReceipts,
 	lieWithheldReceipts, lieCorruptInputs, lieWithheldInputs, lieUnloggedJobs, lieUnacceptedWorkers, lieFloodedOffers, lieRepeatedOffers,
-	lieFloodedHedges, lieJunkEntries,
+	lieFloodedHedges, lieJunkEntries, lieFalseCloses, lieWithheldCloses, lieFalseNonces, lieHiddenVotes, lieFalseTriples,
 }
 
 // chooseLies gives the faulty owners a common subset of the lies, each with a probability for every occasion.
@@ -103,18 +107,6 @@ func (c lyingCarrier) EditClock(clock *relayprotocol.Clock) {
 	// The carrier calls this once for all its links.
 	if s := c.simulation; s.drawLie(c.owner, lieFalseClocks) {
 		clock.TimeMs = drawElement(s, 0, clock.TimeMs/2, clock.TimeMs+5000, 1<<52)
-	}
-}
-
-// FilterEarlyProofs is called in the order of a map, so falsifyEarlyProofs draws the lies.
-func (c lyingCarrier) FilterEarlyProofs(*earlyproof.Message) bool { return true }
-
-// falsifyEarlyProofs takes each frame of the carrier.
-func (t *seat) falsifyEarlyProofs(message any) {
-	s := t.simulation
-	if early, isEarly := message.(*earlyproof.Message); isEarly && s.drawLie(t.owner, lieFalseProofs) {
-		shuffleElements(s, early.RequestDigests)
-		*drawElement(s, &early.Signature[0], &early.Checkpoint.RecordsRoot[0], new(byte)) ^= 1
 	}
 }
 

@@ -202,7 +202,7 @@ func (r *loadReport) getPercentile(percent int, from time.Duration, owners ...re
 // getUtilization returns the fraction of all slots that ran the jobs of owners which were certified, each evenly from its assignment to its end.
 func (r *loadReport) getUtilization(from, until time.Duration, owners ...record.Owner) (utilization float64) {
 	for _, j := range r.workload.jobs {
-		if logged := r.checker.jobs.loggedByDigest[j.digest]; j.hasEnded && logged.outcome.Status == record.StatusCertified && slices.Contains(owners, j.device.id.Owner) {
+		if logged := r.checker.jobs.loggedByDigest[j.digest]; j.hasEnded && (logged.outcome == nil || logged.outcome.Status == record.StatusCertified) && slices.Contains(owners, j.device.id.Owner) {
 			overlap := min(j.history.endedAt, r.startTime+until) - max(logged.assignedAt, r.startTime+from)
 			utilization += float64(j.request.CostMs) / 1000 * max(overlap.Seconds(), 0) / (j.history.endedAt - logged.assignedAt + 1).Seconds()
 		}

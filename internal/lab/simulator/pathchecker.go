@@ -33,6 +33,7 @@ type pathChecker struct {
 	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.
 	accepted       []acceptedRecord
 	acceptedHeight uint64
+	endorsed       []endorsedTriple
 }
 
 type acceptedRecord struct {
@@ -69,7 +70,9 @@ func (c *checker) observeEnd(j *job, certificate *record.Certificate) {
 	case certificate == nil:
 		c.simulation.counters["Conflicts"]++
 	default:
-		c.addAcceptedRecord(j, certificate.Outcome.Record, &certificate.Outcome.Inclusion)
+		if c.addAcceptedRecord(j, certificate.Outcome.Record, &certificate.Outcome.Inclusion); certificate.IsDirect() {
+			c.checkPendingAnswers(j)
+		}
 	}
 }
 
@@ -81,10 +84,27 @@ func (c *checker) addAcceptedRecord(j *job, item record.Record, inclusion *recor
 func (c *checker) checkAcceptedRecords() {
 	for _, accepted := range c.accepted {
 		logged := c.jobs.loggedByDigest[accepted.job.digest]
-		if logged == nil || !reflect.DeepEqual(accepted.record, logged.getAssignment()) && !reflect.DeepEqual(accepted.record, logged.outcome) {
+		if !logged.hasRecord(accepted.record) {
 			c.addViolation(ConcernDeviceView, "the final log lacks the %T that the device has for job %v", accepted.record, accepted.job.request.JobID)
 		}
 	}
+}
+
+// hasRecord accepts a nil job.
+func (l *loggedJob) hasRecord(item record.Record) bool {
+	if outcome, isOutcome := item.(*record.Outcome); isOutcome && outcome.IsDirect() {
+		return l != nil && l.outcome != nil && reflect.DeepEqual(outcome, l.outcome.OmitHeights())
+	}
+	return l != nil && (reflect.DeepEqual(item, l.getAssignment()) || reflect.DeepEqual(item, l.outcome))
+}
+
+// awaitsOutcome reports whether a device has a direct certificate whose job the log has yet to end.
+func (c *checker) awaitsOutcome() bool {
+	return slices.ContainsFunc(c.accepted, func(accepted acceptedRecord) bool {
+		logged := c.jobs.loggedByDigest[accepted.job.digest]
+		outcome, isOutcome := accepted.record.(*record.Outcome)
+		return isOutcome && outcome.IsDirect() && (logged == nil || logged.outcome == nil)
+	})
 }
 
 func (c *checker) observeRefusal(j *job, answer *deviceprotocol.Answer) {

@@ -71,8 +71,8 @@ func TestAmendmentSeeds(t *testing.T) {
 // TestPathSeeds runs a sixteenth as many seeds.
 func TestPathSeeds(t *testing.T) {
 	counters := []string{
-		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "EarlyProofs", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
-		"Refusals", "RelayFailovers", "RequestsSentAhead", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
+		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
+		"Refusals", "RelayFailovers", "RequestsSentAhead", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat", "Closes", "DirectCertificates",
 	}
 	for _, injected := range pathFaults {
 		counters = append(counters, injected.name)

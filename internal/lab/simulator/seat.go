@@ -8,6 +8,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
+	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -28,6 +29,8 @@ type seat struct {
 	mempool   *mempool.Mempool
 	carrier   *carrier.Carrier
 	sessions  []*session
+	endorser  *endorser.Endorser
+	flushAt   time.Duration
 	dispatcher
 	// isReady is whether the phase is operator.PhaseReady.
 	isReady    bool
@@ -57,9 +60,11 @@ func newSeat(p *process) application {
 		mempool:        mempool.New(m, p.owner, key, func() { p.schedule(0, p.core.NotifyPayload) }),
 		snapshotBodies: map[uint64][]byte{}, dispatcher: dispatcher{statuses: map[record.WorkerID]queuedStatus{}},
 	}
+	t.startEndorser()
 	t.startCarrier()
 	p.acceptSocket, p.finishEvent = t.acceptConnection, func() {
 		p.advance()
+		t.scheduleFlush()
 		t.flushSessions()
 	}
 	if p.disk.snapshot.body != nil {
@@ -144,9 +149,6 @@ func (t *seat) drainCollector() {
 				t.sendCheckpoints(peer, message)
 			}
 		}
-	}
-	for _, signed := range output.Signed {
-		t.carrier.PublishSignature(signed.Entry, signed.Signature)
 	}
 	for _, send := range output.Sends {
 		t.sendCheckpoints(send.Peer, send.Message)

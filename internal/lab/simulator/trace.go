@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/record"
@@ -41,10 +40,6 @@ func (s *simulation) describeMessage(message any) string {
 	case *seatlink.Heartbeat, *relayprotocol.View, *relayprotocol.Observations, *relayprotocol.Kernels:
 	case *relayprotocol.Fleet:
 		add("fleet")
-	case *earlyproof.Message:
-		for _, digest := range message.RequestDigests {
-			add("earlyProof(%x)", digest[:4])
-		}
 	case chunk:
 		add("chunk(%x, %d of %d)", message.requestDigest[:4], message.endOffset, message.inputBytes)
 	case transferStatus:

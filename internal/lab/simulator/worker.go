@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -37,13 +36,11 @@ type workerHost struct {
 type worker struct {
 	*workerHost
 	program
-	uploader  uploader
-	relay     *relay.Relay
-	replica   *relay.Replica
-	slots     *slots.Queue[*task]
-	timerAt   time.Duration
-	distance  earlyproof.DistanceMeter
-	assembler *earlyproof.Assembler
+	uploader uploader
+	relay    *relay.Relay
+	replica  *relay.Replica
+	slots    *slots.Queue[*task]
+	timerAt  time.Duration
 
 	// tasks is in the order of creation.
 	tasks                []*task
@@ -60,8 +57,6 @@ type carrierConnection struct {
 	queue  []relay.SendToSeat
 	// isServed is true once the seat has sent anything.
 	isServed bool
-	// probeTime is that of the probe which awaits its echo, or 0.
-	probeTime time.Duration
 }
 
 // channel is the connection of a client. digests holds its requests that lack a final answer, by tag.
@@ -83,8 +78,10 @@ func (h *workerHost) start() {
 	requireNoError(err)
 	w := &worker{workerHost: h, relay: relay.New(h.owner, h.publicKey, policy), slots: slots.New[*task](h.slotCount)}
 	w.replica = relay.NewReplica(w.relay, w.slots, h.slotCount)
+	w.relay.SetDirectPolicy(s.workload.directPolicy, s.consortium.Manifest)
+	w.replica.SetNoncePrefix(uint64(s.now) + 1)
 	w.uploader = uploader{program: &w.program, key: h.publicKey, peers: map[record.PublicKey]*socket{}}
-	h.process, w.acceptSocket, w.assembler = w, w.acceptConnection, earlyproof.NewAssembler(s.consortium.Manifest)
+	h.process, w.acceptSocket = w, w.acceptConnection
 	w.startProgram(&h.host, w.performEffects)
 	w.maintainSeatLink()
 	if !s.isHonest(h.owner) {
@@ -119,9 +116,6 @@ func (w *worker) maintainCarrier(seat record.Owner) {
 		w.relay.HandleDisconnect(w.getUptime(), seat)
 	}, func() { w.maintainCarrier(seat) })
 	connection.socket.enableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
-	if w.assembler.ResetSeat(seat); w.distance.IsDistant() {
-		w.queueDelivery(relay.SendToSeat{Seat: seat})
-	}
 }
 
 func (w *worker) connectRivalSeats() {
@@ -145,10 +139,10 @@ func (w *worker) applySeatMessage(seat record.Owner, message any) {
 		for index := range answers {
 			w.relay.HandleAnswer(now, seat, &answers[index])
 		}
-	case *earlyproof.Message:
-		w.handleEarlyProofs(seat, message)
-	case *relayprotocol.Echo:
-		w.handleEcho(seat)
+	case *relayprotocol.Endorsements:
+		w.handleEndorsements(seat, message)
+	case *relayprotocol.Delegations:
+		w.relay.SetDelegations(message)
 	case *relayprotocol.PlacementSettings:
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Clock:
@@ -178,7 +172,7 @@ func (w *worker) queueDelivery(message relay.SendToSeat) {
 		const maxMessageBytes = 512
 		for messages := range slices.Chunk(connection.queue, min(s.limits.PayloadBytes, maxPayloadBytes)/maxMessageBytes) {
 			for _, delivery := range relay.BuildDeliveries(w.publicKey, messages) {
-				w.addProbe(message.Seat, delivery)
+				w.falsifyDirectDelivery(delivery)
 				if w.falsifyDelivery(delivery); delivery.Batch != nil {
 					delivery.Batch.SignFor(s.consortium.Manifest.ID(), w.key, message.Seat)
 				}
@@ -336,7 +330,9 @@ func (w *worker) performEffects() {
 		case relay.DropRun:
 			w.dropRun(w.findTask(effect.RequestDigest))
 		case relay.ReportVote:
-			w.reportOutput(w.findTask(effect.RequestDigest))
+			if !w.simulation.drawLie(w.owner, lieHiddenVotes) {
+				w.reportOutput(w.findTask(effect.RequestDigest))
+			}
 		case relay.EndTask:
 			w.endRelayedTask(w.findTask(effect.RequestDigest), effect.MayBeLogged)
 		}

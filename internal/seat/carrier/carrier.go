@@ -14,16 +14,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
-	"github.com/kaldmark-port/tallyport/internal/earlyproof"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
+	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -46,6 +45,8 @@ type Config struct {
 	// Queue takes the entries of an owner's relay for the next block.
 	Queue        func(record.Owner, []payload.RelayBatch, []payload.Vote)
 	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) Follower
+	// Endorser is nil only in tests.
+	Endorser *endorser.Endorser
 	// Placement goes to the own relays. RequestProposals answers their queries, as Intake.RequestProposals does.
 	Placement        relayprotocol.PlacementSettings
 	RequestProposals func([]placement.Job, func([]placement.Proposal))
@@ -86,8 +87,6 @@ type Interceptor interface {
 	InterceptDelivery(relay record.WorkerID, delivery *relayprotocol.Delivery, take func())
 	// EditClock may change what the relays are told.
 	EditClock(*relayprotocol.Clock)
-	// FilterEarlyProofs may change the signature of message, and reports whether it is sent.
-	FilterEarlyProofs(message *earlyproof.Message) bool
 }
 
 // Carrier is safe for concurrent use. Only Run and ServeConn do I/O, so the simulator calls the other methods itself.
@@ -97,16 +96,13 @@ type Carrier struct {
 	// changed wakes Run after a commit.
 	changed chan struct{}
 
-	builderMutex sync.Mutex
-	builder      *earlyproof.Builder // guarded by builderMutex
-
 	// mutex is taken after the lock of Config.ReadScheduler.
 	mutex sync.Mutex
 	links map[record.WorkerID]*Link // guarded by mutex
 	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
-	fleet, view, kernels []byte
-	observations         relay.Pool // guarded by mutex
-	isPoolFlushScheduled bool       // guarded by mutex
+	fleet, view, kernels, delegations []byte
+	observations                      relay.Pool // guarded by mutex
+	isPoolFlushScheduled              bool       // guarded by mutex
 }
 
 // Link is the connection of one relay.
@@ -118,8 +114,6 @@ type Link struct {
 	clockOrigin time.Time
 	// revoked is the last that was sent. It is guarded by Carrier.mutex.
 	revoked relayprotocol.RevokedWorkers
-	// isDistant is that of the last delivery.
-	isDistant atomic.Bool
 }
 
 func (l *Link) sendFrame(kind uint8, body []byte) {
@@ -134,7 +128,7 @@ func New(config Config) *Carrier {
 		config.Clock = systemClock{}
 	}
 	return &Carrier{
-		config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*Link{}, builder: earlyproof.NewBuilder(config.Manifest.ID(), config.Owner),
+		config: config, changed: make(chan struct{}, 1), links: map[record.WorkerID]*Link{},
 	}
 }
 
@@ -231,10 +225,15 @@ var ErrNoTokens = errors.New("the relay's owner has no tokens")
 
 // TakeDelivery returns ErrNoTokens, or an error for a delivery that no honest relay sends. The caller then closes the link.
 func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
-	l.answerProbe(delivery)
+	if len(delivery.EndorsementQueries) > 0 && c.config.Endorser != nil {
+		c.config.Endorser.TakeQueries(l, delivery.EndorsementQueries)
+	}
 	queries, err := listQueries(l, delivery)
 	if err != nil {
 		return err
+	}
+	if delivery.HasOnlyEndorsementQueries() {
+		return nil
 	}
 	if count := follower.Follow(queries); count > 2*relayprotocol.MaxFollowedJobs {
 		return fmt.Errorf("the relay follows %d jobs", count)
@@ -315,6 +314,9 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 
 // Publish follows each commit, without the scheduler's lock.
 func (c *Carrier) Publish(result *scheduler.Result) {
+	if c.config.Endorser != nil {
+		c.config.Endorser.Publish(result)
+	}
 	tokenCounts := result.CarriedEntries[c.config.Owner]
 	var deviceKeys relayprotocol.DeviceKeys
 	for _, item := range result.Records {

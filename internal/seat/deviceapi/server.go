@@ -83,6 +83,8 @@ type Config struct {
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// ListRelays, unless nil, returns the workers of an owner that are up. isKnown is false while the seat catches up.
 	ListRelays func(record.Owner) (relays []record.Endpoint, isKnown bool)
+	// MayDenyOutcome, unless nil, is that of the seat's endorser.
+	MayDenyOutcome func(requestDigest record.Digest) bool
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.
 	IsDeviceReserved func(record.DeviceID) bool
 	// WrapAnswerWriter, if set, wraps the writer of all streams. Only tests and the lab set it.

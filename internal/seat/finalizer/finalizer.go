@@ -50,8 +50,6 @@ type Config struct {
 	SignedHeight uint64
 	// Publish takes each final step, in order, on one goroutine.
 	Publish func(executor.Step)
-	// PublishSignature, unless nil, takes each entry that the seat has signed unasked. Calls may overlap, and must not block.
-	PublishSignature func(*record.LedgerEntry, record.Signature)
 	// ReportEvidence takes proof of a peer's equivocation. It must not block.
 	ReportEvidence func(*record.Evidence)
 	// ReportSnapshot takes the consensus position of each snapshot that the seat computed and saved.
@@ -262,11 +260,6 @@ func (f *Finalizer) runEvent(event func(now time.Duration)) {
 
 	for _, message := range output.Broadcasts {
 		transport.Broadcast(f.config.Peers, KindCheckpoint, codec.Append(make([]byte, 0, 256), message))
-	}
-	for _, signed := range output.Signed {
-		if f.config.PublishSignature != nil {
-			f.config.PublishSignature(signed.Entry, signed.Signature)
-		}
 	}
 	for _, send := range output.Sends {
 		f.config.Peers.Send(send.Peer, KindCheckpoint, codec.Append(nil, send.Message))

@@ -110,8 +110,9 @@ type Report struct {
 	Kind          ReportKind
 	RequestDigest record.Digest
 	// Output and Signature, that of a payload.Vote, are present with ReportOutput.
-	Output    []byte
-	Signature record.Signature
+	Output          []byte
+	AcceptanceNonce record.Nonce
+	Signature       record.Signature
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
 	// InputState is present with ReportInput.
@@ -127,6 +128,7 @@ func (r *Report) Code(c *codec.Codec) {
 	switch r.Kind {
 	case ReportOutput:
 		c.Bytes("output", &r.Output, record.MaxDeclaredOutputBytes)
+		r.AcceptanceNonce.Code(c)
 		r.Signature.Code(c)
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)

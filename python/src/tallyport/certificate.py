@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from .checkpoint import parse_checkpoint
 from .committee import Committee
+from .direct import DIRECT_VERSION, verify_direct_votes
 from .epochs import follow_epoch_proofs
 from .errors import require
 from .fields import Fields
@@ -41,7 +42,7 @@ class Certificate:
     """The three owners that voted for the output."""
     height: int
     wall_time_ms: int
-    """The seats' time of the outcome, in Unix milliseconds."""
+    """The seats' time of the outcome, in Unix milliseconds. In a direct certificate, this and height are those of the assignment."""
     content: bytes = field(repr=False)
     """The file, to store or to pass on."""
 
@@ -51,11 +52,11 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
 
     Raises VerificationError if the file is invalid, or if job is given and the file is for another job.
     """
-    file, version = parse_proof_file(manifest, content, CERTIFICATE_FORMAT, max_version=3)
-    committees = follow_epoch_proofs(manifest, file, omits_epochs=version == 3)
+    file, version = parse_proof_file(manifest, content, CERTIFICATE_FORMAT, max_version=DIRECT_VERSION)
+    committees = follow_epoch_proofs(manifest, file, omits_epochs=version >= 3)
     committee = committees[-1]
     job_key = file.get_hex("job_key", KEY_BYTES) if "job_key" in file else None
-    request = parse_request(committee, file, allows_version_2=version == 3, job_key=job_key)
+    request = parse_request(committee, file, allows_version_2=version >= 3, job_key=job_key)
     require(request.is_sealed or job_key is None, "the file has a job_key, but its request has no seal")
     status = STATUSES[file.get_choice("status", STATUSES)]
     max_output_bytes = MAX_OUTPUT_BYTES if version == 3 else MAX_VERSION_1_OUTPUT_BYTES
@@ -63,21 +64,12 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
     require(status == "certified" or not output, f"the file has an output, but its status is {status}")
     logged_output = _get_sealed_output(committee, file, output, job_key) if request.is_sealed and status == "certified" else output.encode()
     votes = _get_votes(committee, file, VOTE_QUORUM if status == "certified" else 0)
-    checkpoint = parse_checkpoint(committee, file.get_object("checkpoint"))
-    outcome = encode_outcome(committee, encode_job_id(committee, file), request.digest, status, encode_bytes(logged_output, max_output_bytes), votes)
-
-    if version == 3:
-        outcome = encode_committee(file.get_object("committee"), committee.epoch) + outcome
-        require(committee.epoch <= checkpoint.epoch <= MAX_EPOCH, f"checkpoint.epoch is {checkpoint.epoch}, expected {committee.epoch} to {MAX_EPOCH}")
-        for vote in votes:
-            verify_worker_vote(committee, vote, request.digest, compute_commitment(committee, vote, request.digest, logged_output))
+    if version == DIRECT_VERSION:
+        require(status == "certified" and not request.is_sealed, f"version {DIRECT_VERSION} needs the status certified and no seal")
+        height, wall_time_ms = verify_direct_votes(committee, file, votes, request.digest, logged_output)
     else:
-        require(checkpoint.epoch == committee.epoch, f"checkpoint.epoch is {checkpoint.epoch}, but the epoch proofs end at {committee.epoch}")
-        require((version == 1) == (committee.epoch == 0), f"version is {version}, which is not that of a file of epoch {committee.epoch}")
-        for vote in votes:
-            _verify_vote_epoch(committees, vote)
-            verify_seat_vote(committee, vote, request.digest, logged_output)
-    checkpoint.verify_inclusion(committee, committee.build_layout(Tag.OUTCOME, outcome), file.get_object("outcome"))
+        outcome = encode_outcome(committee, encode_job_id(committee, file), request.digest, status, encode_bytes(logged_output, max_output_bytes), votes)
+        height, wall_time_ms = _verify_logged_outcome(committees, file, version, votes, outcome, request.digest, logged_output)
     file.reject_unread()
 
     job_id = file.get_text("job_id", 255)
@@ -85,7 +77,27 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
         verify_job(job, job_id, request)
     has_output = status == "certified" and (job_key is not None or not request.is_sealed)
     owners = tuple(vote.get_name("owner") for vote in votes)
-    return Certificate(job_id, status, output if has_output else None, request, owners, checkpoint.height, checkpoint.wall_time_ms, bytes(content))
+    return Certificate(job_id, status, output if has_output else None, request, owners, height, wall_time_ms, bytes(content))
+
+
+def _verify_logged_outcome(
+    committees: list[Committee], file: Fields, version: int, votes: list[Fields], outcome: bytes, request_digest: bytes, logged_output: bytes
+) -> tuple[int, int]:
+    committee = committees[-1]
+    checkpoint = parse_checkpoint(committee, file.get_object("checkpoint"))
+    if version == 3:
+        outcome = encode_committee(file.get_object("committee"), committee.epoch) + outcome
+        require(committee.epoch <= checkpoint.epoch <= MAX_EPOCH, f"checkpoint.epoch is {checkpoint.epoch}, expected {committee.epoch} to {MAX_EPOCH}")
+        for vote in votes:
+            verify_worker_vote(committee, vote, request_digest, compute_commitment(committee, vote, request_digest, logged_output))
+    else:
+        require(checkpoint.epoch == committee.epoch, f"checkpoint.epoch is {checkpoint.epoch}, but the epoch proofs end at {committee.epoch}")
+        require((version == 1) == (committee.epoch == 0), f"version is {version}, which is not that of a file of epoch {committee.epoch}")
+        for vote in votes:
+            _verify_vote_epoch(committees, vote)
+            verify_seat_vote(committee, vote, request_digest, logged_output)
+    checkpoint.verify_inclusion(committee, committee.build_layout(Tag.OUTCOME, outcome), file.get_object("outcome"))
+    return checkpoint.height, checkpoint.wall_time_ms
 
 
 def _get_votes(committee: Committee, file: Fields, vote_count: int) -> list[Fields]:

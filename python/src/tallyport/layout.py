@@ -36,6 +36,7 @@ class Tag(IntEnum):
     WORKER_VOTE = 22
     COUNTED_VOTE = 23
     SEAL_KEY = 24
+    TRIPLE = 27
 
 
 def build_layout(tag: Tag, consortium_id: bytes, *body_parts: bytes) -> bytes:

@@ -39,12 +39,17 @@ STATUSES = (
 
 def verify_seat_vote(committee: Committee, vote: Fields, request_digest: bytes, output: bytes) -> None:
     """Require that vote is in a batch that its owner's seat signed. The caller checks the batch's epoch."""
-    owner_index = committee.get_owner_index(vote)
     layout = committee.build_layout(Tag.SEAT_VOTE, request_digest, committee.encode_worker(vote), encode_bytes(output, MAX_VERSION_1_OUTPUT_BYTES))
+    verify_batch_leaf(committee, vote, layout, vote.encode_integer("epoch", 32))
+
+
+def verify_batch_leaf(committee: Committee, vote: Fields, layout: bytes, encoded_epoch: bytes) -> None:
+    """Require that layout is in the batch that vote describes, and that its owner's seat signed that."""
+    owner_index = committee.get_owner_index(vote)
     root, path = vote.get_hex("votes_root", DIGEST_BYTES), vote.get_hex_list("path", MAX_PATH_LENGTH, DIGEST_BYTES)
     is_in_batch = is_included(layout, vote.get_integer("index", 32), vote.get_integer("vote_count", 32), path, root)
     require(is_in_batch, f"{vote.path} is not a vote of its batch for this request and output")
-    batch = committee.build_layout(Tag.VOTE_BATCH, vote.encode_integer("epoch", 32), bytes((owner_index,)), vote.encode_integer("vote_count", 32), root)
+    batch = committee.build_layout(Tag.VOTE_BATCH, encoded_epoch, bytes((owner_index,)), vote.encode_integer("vote_count", 32), root)
     committee.verify_seat_signature(owner_index, batch, vote.get_hex("signature", SIGNATURE_BYTES), vote.path)
 
 
