@@ -28,6 +28,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [flat-tail](flat-tail.md) | What each mechanism gains for the commit tail with two faulty seats. |
 | [round-trips](round-trips.md) | Why timeouts follow from echoed timestamps, and what two liars can still cost at a distance. |
 | [direct-certification](direct-certification.md) | A certificate from five seats' endorsements, beside the log: its model, its gains, and when it costs too much. |
+| [direct-review](direct-review.md) | An independent review of direct certificates and busy devices: its method and findings. |
 | [second-pass](second-pass.md) | From the votes to the proof: a commit after two message delays, and signatures straight to distant relays. |
 | [leaders-per-round](leaders-per-round.md) | The number of leaders, demoting late ones, and the minimum round time. |
 | [round-pacing](round-pacing.md) | The CPU cost of rounds against their latency. |
