@@ -78,6 +78,12 @@ Waiting for the inputs always would delay every ack by a transfer and let a liar
 Twenty drawn cases had links 85 to 90% busy on average, unequal by up to 60%, with up to four restarts, pauses and liars. They preceded the rule of the last section. No job failed and no check fired.
 Six had no refusal, and a p99 of 0.4 to 1.5 s. In seven it reached 6 to 13 s, nearly all of it at the busiest owner's devices, while that owner's own relays were full.
 
+## The case in the lab
+
+**The simulator's case is easier than the lab's.** There the liars' devices still send, and upload to the replicas themselves once their relays withhold. No reply steers those bytes, and the honest links are about 80% busy instead of 62%.
+A copy at a quarter of the rate and of the links, on five cores that were 85% busy, had a p99 of 2,490 against a floor of 427, with over 100 honest refusals. A capacity that fades in 1 s instead of 5 gave 2,354. Each is one run.
+Half of the slowest jobs waited at the busiest owner's devices. Without the liars' jobs the p99 was 1,308, where four times the simulator's is 880. The copy does not scale the product's timeouts, so it refuses sooner than the case.
+
 ## The data path's CPU
 
 `port` at 100 jobs/s on 7 workers, on five shared cores. CPU time varied by 40% between runs there, so the unit is the time of one SHA-256 pass over the job's three copies, from `perf`.
