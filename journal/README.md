@@ -39,6 +39,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | Catching up without losing a height that only a device has seen. |
 | [signature-speed](signature-speed.md) | Device signatures with AVX-512 IFMA: built, measured, not kept. |
 | [shared-checks](shared-checks.md) | Three seats check a device signature for all seven. |
+| [cpu-overload](cpu-overload.md) | Why the relay path collapsed when cores were short, and the window, timeouts and challenges that keep it stable. |
 | [seat-cpu](seat-cpu.md) | Where a relayed job's CPU time goes, and the tables that halve a signature check. |
 | [transport](transport.md) | Noticing a silent partition, and its end. |
 | **Storage** | |

@@ -33,7 +33,7 @@ func (q *jobQueue) findOldest(matches func(*job) bool) *job {
 	return nil
 }
 
-// admission is a job's place in the backlog.
+// admission is a job's state in the backlog.
 type admission struct {
 	isWaiting, isAdmitted bool
 	// enteredAt is 0 unless the job counts in the window. That also needs its input, since a slow uplink is no overload.

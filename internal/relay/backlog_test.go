@@ -24,6 +24,7 @@ func TestWorkForEachJobDoesNotGrowInOverload(t *testing.T) {
 			pausedDuration += pause
 			p.schedule(at, func() { p.busyUntil = max(p.busyUntil, p.now) + pause })
 		}
+		p.schedule(capacityDuration/3, func() { require.True(t, p.relay.IsBacklogFull() && p.relay.IsBacklogMoving(p.now)) })
 		startAt := p.now
 		require.Equal(t, count, len(p.runUntilIdle()))
 		require.Less(t, p.messageCount, count*messagesPerJob*21/20)

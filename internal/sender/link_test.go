@@ -39,3 +39,21 @@ func TestLateRefusalDoesNotUndoAMove(t *testing.T) {
 	s.HandleDeadlines(2 * minRetryDelay)
 	require.Equal(t, relays[1], j.link.Relay)
 }
+
+func TestDeviceStaysAtARelayWhoseBacklogMoves(t *testing.T) {
+	for _, isMoving := range []bool{true, false} {
+		s, d, j := New(1), new(Device), new(Job)
+		s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+		s.Submit(1, d, j)
+		first := j.link
+		s.HandlePong(2, first)
+		s.HandleProgress(3, j, 0)
+		for now := minRetryDelay; now < 3*stallTimeout; now += minRetryDelay {
+			s.HandleDeadlines(now)
+			if s.HandlePong(now, first); isMoving {
+				s.HandleBacklog(now, first)
+			}
+		}
+		require.Equal(t, isMoving, j.link == first)
+	}
+}
