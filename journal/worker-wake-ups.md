@@ -32,7 +32,7 @@ were the driver's delay before each upload.
 `internal/worker/rawsocket` makes the raw calls, and is off by default. The monitor thread is also what preempts
 a goroutine, so a real kernel on the last free processor could delay the worker's network I/O until the next timer,
 up to 250 ms. A worker with a machine of its own wakes 450 times a second and gains nothing that matters. Turn it
-on, with `GOMAXPROCS=1`, where many workers share a machine and their kernels do not compute.
+on, with `GOMAXPROCS=1`, where many workers share a machine and their kernels do not compute. [It later became the default](cpu-overload.md#cpu).
 
 ## 240 workers on one machine
 

@@ -140,11 +140,12 @@ func (r *Relay) advanceDevice(device record.DeviceID) {
 		r.startCarriage(j)
 	}
 	// A failed binding shortens the list. The jobs behind a waiting one are reviewed in its turn.
-	for index := 0; index < len(r.unsent[device]) && r.unsent[device][index].isComplete() && !r.unsent[device][index].isWaiting; index++ {
-		if j := r.unsent[device][index]; j.isDeferred {
+	for index, jobs := 0, r.unsent[device]; index < len(jobs) && jobs[index].isComplete() && !jobs[index].isWaiting; index++ {
+		if j := jobs[index]; j.isDeferred {
 			j.isDeferred = false
 			r.completeBinding(j)
 			r.updateTimer(j)
+			jobs = r.unsent[device]
 		}
 	}
 }
