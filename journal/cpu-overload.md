@@ -103,6 +103,14 @@ The trial of each case, once for each build, alternately, on 32 cores with under
 
 Two earlier comparisons, of unfinished versions, had 0 to 45% of steal time. With 10%, a version before the last two changes of carriers gave 4,000 in `slow-seats`. With 40%, every build had a backlog of 35 s or more.
 
+A last set ran the whole cases on new seeds, twice each, while the host took cores away. **Every run missed its targets**, since the load needs about 27 of the 32 cores. No job failed, and no promise was broken.
+
+| Case | Steal, % | Result, ms |
+|---|---|---|
+| `slow-seat-attacked` | 39, 30 | 38,403 and 21,766 |
+| `relay-death` | 7 to 22 | 10,757 and 12,699, and 6,296 and 2,835 without the fault |
+| `seat-cpu` | 15, 11 | 164 and 176 µs a job |
+
 ## What stands in the way
 
 - **A relay takes about 2,200 jobs/s on saturated cores.** After `relay-death`, two must take 4,800, and one device alone sends 870. That device then gets the backlog, since channels take turns.
