@@ -201,12 +201,12 @@ func (p *rivalPeer) sendMessage(message relayprotocol.PeerMessage) {
 	p.node.SendMessage(&p.victim, codec.Append(nil, &message))
 }
 
-// receiveMessage returns the next message of kind about requestDigest, or nil after timeout.
+// receiveMessage returns the next message of kind, or for 0 of any kind, about requestDigest, or nil after timeout.
 func (p *rivalPeer) receiveMessage(kind relayprotocol.PeerKind, requestDigest record.Digest, timeout time.Duration) *relayprotocol.PeerMessage {
 	for expired := time.After(timeout); ; {
 		select {
 		case message := <-p.messages:
-			if message.Kind == kind && message.RequestDigest == requestDigest {
+			if (kind == 0 || message.Kind == kind) && message.RequestDigest == requestDigest {
 				return message
 			}
 		case <-expired:
@@ -262,7 +262,12 @@ func TestReplayedAckRepaysNoCredit(t *testing.T) {
 	for ; p.offerRun(request); runCount++ {
 		require.Less(t, runCount, 4)
 		p.node.StartPush(upload.Push{Peer: &p.victim, RequestDigest: digest, Input: upload.WrapBuffer(p.input)}, nil)
-		require.NotNil(t, p.receiveMessage(relayprotocol.PeerProofRequest, digest, testTimeout))
+		// A release before the vote would rightly repay the rest of the run.
+		for awaited := []relayprotocol.PeerKind{relayprotocol.PeerProofRequest, relayprotocol.PeerVote}; len(awaited) > 0; {
+			message := p.receiveMessage(0, digest, testTimeout)
+			require.NotNil(t, message)
+			awaited = slices.DeleteFunc(awaited, func(kind relayprotocol.PeerKind) bool { return kind == message.Kind })
+		}
 		p.sendMessage(relayprotocol.PeerMessage{Kind: relayprotocol.PeerProof, RequestDigest: digest, Ack: p.ack})
 		p.sendMessage(relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: digest})
 	}
