@@ -33,7 +33,7 @@ The SDK still reports a refusal for each job that has no ack after 1.2 s. That s
 | A job behind one that was still being bound | Its replicas were released after 500 ms. | Only a wait for an input releases them. |
 | Late acks | Replicas asked for proofs, and reported votes, after a fixed 250 ms. | Proofs are requested early only if credit is short. The other wait follows the ack delay. |
 | Late acks | A race copied all waiting jobs to two seats. | A challenge copies at most four. |
-| Late echoes | The relay took itself for distant, and all seats sent it early proofs: 8% of its CPU. | The round trip must be a sixteenth of the ack delay, without a backlog. |
+| Late echoes | The relay took itself for distant, and all seats sent it early proofs: 8% of its CPU. | The round trip must be a sixteenth of the ack delay, without a backlog. Direct certificates have since replaced early proofs. |
 | A resent request | Its old expiry ended the whole batch. | Each copy gets a new one. |
 | A long queue of one device | Each event scanned it: 6% of a relay's CPU. | The scan stops at a waiting job. |
 
