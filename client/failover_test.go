@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -56,8 +58,23 @@ type seatScenario struct {
 	link   deviceapitest.Link
 	faults faults
 	forges bool
-	// delaysEachJob is true if the client cannot tell the seat from an honest one, and so keeps using it.
-	delaysEachJob bool
+	// looserLimits is nil unless bug SP2 makes the scenario exceed seatCostLimits.
+	looserLimits *seatCost
+}
+
+// seatCost is the added latency and the number of submissions of 180 jobs.
+type seatCost struct {
+	median, maximum time.Duration
+	submissionCount uint64
+}
+
+var seatCostLimits = seatCost{3 * deviceapitest.CommitDelay, 300 * time.Millisecond, 270}
+
+func (c seatCost) checkLimits(limits seatCost) error {
+	if c.median > limits.median || c.maximum >= limits.maximum || c.submissionCount >= limits.submissionCount {
+		return fmt.Errorf("the cost is %+v, expected less than %+v", c, limits)
+	}
+	return nil
 }
 
 // listSeatScenarios returns the ways in which a seat serves badly. It replays the proofs of earlier.
@@ -65,7 +82,7 @@ func listSeatScenarios(earlier *client.JobState) map[string]seatScenario {
 	dropAnswer := func(answer) []answer { return nil }
 	return map[string]seatScenario{
 		"killed":                {link: deviceapitest.Link{Down: true}},
-		"paused":                {link: deviceapitest.Link{Paused: true}},
+		"paused":                {looserLimits: &seatCost{seatCostLimits.median, 400 * time.Millisecond, seatCostLimits.submissionCount}, link: deviceapitest.Link{Paused: true}},
 		"delaying":              {link: deviceapitest.Link{Delay: 100 * time.Millisecond}},
 		"censoring":             {faults: faults{Verdict: intake.Verdict{Code: intake.Pending}}},
 		"false refusal":         {faults: faults{Verdict: intake.Verdict{Code: intake.Refused, RetryAfter: time.Hour}}},
@@ -73,8 +90,8 @@ func listSeatScenarios(earlier *client.JobState) map[string]seatScenario {
 		"false unauthorized":    {faults: faults{Verdict: intake.Verdict{Code: intake.Unauthorized}}},
 		"false archived":        {faults: replaceKind(deviceprotocol.AnswerAck, answer{Kind: deviceprotocol.AnswerArchived})},
 		"refusal though logged": {faults: replaceKind(deviceprotocol.AnswerAck, answer{Kind: deviceprotocol.AnswerRefused, RetryAfterMs: 5000})},
-		"withheld ack":          {delaysEachJob: true, faults: rewriteKind(deviceprotocol.AnswerAck, dropAnswer)},
-		"withheld outcome":      {delaysEachJob: true, faults: rewriteKind(deviceprotocol.AnswerOutcome, dropAnswer)},
+		"withheld ack":          {looserLimits: &seatCost{seatCostLimits.median, seatCostLimits.maximum, 540}, faults: rewriteKind(deviceprotocol.AnswerAck, dropAnswer)},
+		"withheld outcome":      {looserLimits: &seatCost{400 * time.Millisecond, 1500 * time.Millisecond, seatCostLimits.submissionCount}, faults: rewriteKind(deviceprotocol.AnswerOutcome, dropAnswer)},
 		"replayed ack":          {forges: true, faults: replaceKind(deviceprotocol.AnswerAck, answer{Kind: deviceprotocol.AnswerAck, Ack: earlier.Ack})},
 		"replayed full ack":     {forges: true, faults: replaceKind(deviceprotocol.AnswerAck, answer{Kind: deviceprotocol.AnswerFullAck, Ack: earlier.Ack})},
 		"replayed conflict":     {forges: true, faults: replaceKind(deviceprotocol.AnswerAck, answer{Kind: deviceprotocol.AnswerConflict, Ack: earlier.Ack})},
@@ -121,14 +138,12 @@ func TestBadSeatsCostLittleAndAreUsedAgainLater(t *testing.T) {
 				slices.Sort(added)
 				stats := f.client.GetStats()
 				t.Logf("added latency: median %s, maximum %s; %+v", added[len(added)/2], added[len(added)-1], stats)
-				if scenario.delaysEachJob {
-					require.Less(t, added[len(added)-1], 1500*time.Millisecond)
-					require.LessOrEqual(t, stats.Submissions, uint64(len(jobs))*3)
-				} else {
-					require.LessOrEqual(t, added[len(added)/2], 3*deviceapitest.CommitDelay)
-					require.Less(t, added[len(added)-1], 400*time.Millisecond)
-					require.Less(t, stats.Submissions, uint64(len(jobs))*3/2)
+				cost, limits := seatCost{added[len(added)/2], added[len(added)-1], stats.Submissions}, seatCostLimits
+				if scenario.looserLimits != nil {
+					knownbug.ExpectFailure(t, "SP2", cost.checkLimits(limits))
+					limits = *scenario.looserLimits
 				}
+				require.NoError(t, cost.checkLimits(limits))
 				require.Zero(t, stats.Refusals)
 				if scenario.forges {
 					require.NotZero(t, stats.InvalidProofs)
@@ -347,6 +362,11 @@ func TestOneJobInFiveSecondsWaitsForASilentSeat(t *testing.T) {
 		f.finishLoad(f.startLoad(devices, 3, 500*time.Millisecond))
 		f.applyScenario(seatScenario{link: deviceapitest.Link{Paused: true}}, 0)
 		added := f.finishLoad(f.startLoad(devices, 40, 500*time.Millisecond))
+		var violation error
+		if longest := slices.Max(added[1:]); longest > 3*deviceapitest.CommitDelay {
+			violation = fmt.Errorf("a job after the first has waited %v for the silent seat", longest)
+		}
+		knownbug.ExpectFailure(t, "SP2", violation)
 		slices.Sort(added)
 		require.LessOrEqual(t, added[len(added)-5], 3*deviceapitest.CommitDelay)
 		require.Less(t, added[len(added)-1], 100*time.Millisecond)

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/record"
@@ -74,5 +76,10 @@ func TestBusyDeviceRetriesBesideManyRefusedOnes(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		refusals, _ := backlog[0].listEvents(client.EventRefusal)
 		require.GreaterOrEqual(t, len(refusals), 4, "the first, and those after 100, 200 and 400 ms with their jitter")
+		var violation error
+		if len(refusals) < 13 {
+			violation = fmt.Errorf("the device has tried %d times, expected 13: once for each retry-after, with at most half as much jitter", len(refusals))
+		}
+		knownbug.ExpectFailure(t, "SP2", violation)
 	})
 }

@@ -30,3 +30,59 @@ It found no product fault behind any of them. [The promise check](promise-check.
 
 `make test` on 2 cores took 26 minutes at 81fcb2f, and failed only `TestExamplePolicyPlacesJobsUntilItCrashes`, before the JavaScript tests. It took a replica on the device's owner as the proof of a fallback, which is only
 the policy's preference. Each job must now raise the fallback counter. Another model judged that weaker, since the `random` policy also passes, and added `TestExternalPolicyFallsBackToTheLoadAwareOne`.
+
+## Counters, the shorter fallback and direct certificates
+
+A model that wrote none of the code read every changed or deleted test since 82f92787, and ran the scheduler's former tests on the new rules. Figures are single runs in simulated time.
+
+### Restored
+
+The product passes these former limits, so they are assertions again.
+
+- `TestTailStaysFlatUnderPulses`, `TestTailStaysFlatUnderFloodsThatUpload` with two flooders, and the owners within their shares in `TestPulsesDelayOnlyTheOwnerBeyondItsShare`. The simulator's floods have one mix of costs, and only relays.
+- `TestSeatThatFallsSilentAgainStartsNoDeniedHedge`, and a weight's recovery in `TestMissedWorkLowersTheWeightOverMinutes`.
+- 1.05 times the p99 with one slow worker, 1.1 times beside jobs without input, 3.1 runs with withheld relays, 2 s for an owner's return after late blocks, and 1.5 times the p99 in two of eight loosened attack cases.
+- The SDK's 300 ms in all but two bad-seat scenarios, and inline inputs in three tests of the relay.
+
+### Expected failures
+
+These had been loosened or deleted. Each former limit is now an expected failure, and a looser one stays as an assertion where there was one.
+
+| ID | Case | Former limit | Now |
+|---|---|---|---|
+| SP1 | p99 under delayed blocks, delayed votes, pulsed withholding and bunched inputs | 93 to 99 ms | 127 to 433 |
+| SP1 | p99 on few slots; with a slow worker and an attack; in a burst beside withholders | 504; 472 to 504; 82 ms | Up to 583; 624 to 1,088; 101 |
+| SP1 | p99 from 13 s after an owner's return, while two are silent | 300 ms | 942 |
+| SP1 | Work of an owner 2 s after its lag; of one that pauses repeatedly | At least 80%; under 40% | 0 to 1%; 97% |
+| SP1 | Transfers in an overload; runs on few slots; repairs on a slow log | 3.2; 3.2; 2.5% | 3.25 to 3.39; 3.29; 31% |
+| SP1 | Failed jobs of penalized flooders | 0 | 3 to 36 |
+| SP2 | Worst job with a paused seat; with withheld outcomes, and their median | 300; 300 and 30 ms | 310; 1,310 and 306 |
+| SP2 | Submissions of 180 jobs with withheld acks; jobs of 40 that wait for a silent seat; tries in 2 s | 270; 1; 13 | 333; up to 4; at least 4 |
+| SP3 | Refusals within a share at a small fleet's start | 0 | 13 |
+| T3 | p99 of the owner beyond its share beside pulses of withholders; of all owners beside a flood of 2 s jobs | 150; 93 ms | 621; 1,380 |
+| DC1 | Every job ends beside two liars and a wiped seat that has caught up | Checked by the simulator | Its liars always close jobs while an honest seat lacks triples, and that seat counts as recovering. One staged job stays open. |
+
+F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed 0, two cases of stalled inputs, and three of 40 random scenarios. Two other scenarios now pass, and seed 41 no longer runs.
+
+### Weaker, and kept
+
+| Test | What it lost |
+|---|---|
+| The simulator's load tests | `maxTail` is 8 times the fault-free p99 since direct certificates: 96 ms against 12. Late messages give 54 ms, and the other four attacks 12. The tail counts from 4 s after the onset instead of 2.5. Nothing bounds a slow worker's tail, or the latency and refusals of an owner beyond its share. |
+| Growing floods, floods of one owner, a flood that starts after the honest load | They pass without relays, but take minutes of CPU, and stay deleted. |
+| `TestOpenWorkIsBounded...`, `TestEachDimensionIsBounded` | 13 s of the fleet's work instead of 4.5, and 34,000 jobs instead of 5,000. T4 was not fixed: its limit is gone. |
+| `TestDeclaredQueueDoesNotPostponeTheExtensionToAllOwners` | 16 and 23 s instead of 11. The 25 s deadline has less margin. |
+| `TestLogTakesTheBatch...`, `TestKernelsOnTheSameWorkers...` | An idle fleet of 28 slots takes 6 jobs, too few to fill it, so the test has 63 slots. A kernel on 14 slots takes 11 jobs, while the small fleet that was its limit takes 5. |
+| `checkTwoOwnersCannotFailAJob`, `runRelayWithoutSeats`, `runWithholdingFlood` | No avoidance after a differing vote on a user's kernel. Only transcripts show that voting workers behind a silent seat count as capacity. The flood's run no longer waits for every certificate. |
+| `TestRivalRelayCannotHarmItsCarrier` | A rival may have 16,384 requests plus 1,000 a second proposed, instead of 2,048 plus 200. |
+| `TestDeviceGetsItsJobsBackIfTheLogTakesNone`, `TestHeldRunGetsNoInputIfTheLogRefusesTheJob` | Only streamed inputs. With an inline one the first misses its 2,001 ms by 0.4 ms, and a held run gets the input by design. |
+| The lab's fingerprint of a certified outcome, and `requireSameOutcome` | The lab compares no height or root between a client and the ledger, even for the log's certificates. The other omits heights only for a direct one. |
+| The simulator's coverage counters | A counter that is still 0 may use three times as many further seeds. Two thirds of all seeds always certify directly, so fewer jobs depend on the log's outcome. |
+
+### As strict, or gone with a mechanism
+
+- **Gone:** early starts and proofs, input reports, stragglers, slack, the connection's credit, the pull pacer, the fleet protocol, the policy's moves, the copy budget, the SDK's outcome estimator and the skimming decoder.
+  The bounds on memory, pulls and forgeries that they covered have successors.
+- **As strict:** the relay's tests of carriers and reply timeouts, the sender's model, the planted bugs (none is removed, five are new), the lab's attackers and hard cases, and the ledger's, records' and sandbox's tests.
+  `TestReplayedAckRepaysNoCredit` now waits for the vote, keeps its limit, and fails if a replay repays credit.
+- **Dropped known issues:** Z1, N22-4, N42-1, N48-1, N48-6, N37-4 and N41-4 are assertions on the same workloads. N48-1's has lost its input reports. W1-clock's test now gives the relay a clock for each second, as the seats do.

@@ -159,33 +159,37 @@ func TestJobThatNoWorkerAcceptsReachesNoSeat(t *testing.T) {
 }
 
 func TestSlowUploadHoldsNoReplicaAndKeepsTheOrder(t *testing.T) {
-	p := newPort(t, 1)
-	p.inputBytes = largeInputBytes
-	slow, next, other := p.submit("a", time.Minute), p.submit("a", 0), p.submit("b", 0)
-	p.schedule(2*maxBindingAge, func() { require.Zero(t, len(slow.acceptedBy)+len(next.acceptedBy)) })
-	require.Len(t, p.runUntilIdle(), 3)
-	require.Less(t, other.answeredAt-other.submittedAt, runDuration+maxTimelyLatency)
-	require.Less(t, next.answeredAt-next.submittedAt, time.Minute+runDuration+maxTimelyLatency)
-	require.Equal(t, 3, p.countSubmissions())
+	for _, inputBytes := range []uint32{0, largeInputBytes} {
+		p := newPort(t, 1)
+		p.inputBytes = inputBytes
+		slow, next, other := p.submit("a", time.Minute), p.submit("a", 0), p.submit("b", 0)
+		p.schedule(2*maxBindingAge, func() { require.Zero(t, len(slow.acceptedBy)+len(next.acceptedBy)) })
+		require.Len(t, p.runUntilIdle(), 3)
+		require.Less(t, other.answeredAt-other.submittedAt, runDuration+maxTimelyLatency)
+		require.Less(t, next.answeredAt-next.submittedAt, time.Minute+runDuration+maxTimelyLatency)
+		require.Equal(t, 3, p.countSubmissions())
+	}
 }
 
 func TestCanceledRequestTakesTheLaterOnesWithIt(t *testing.T) {
-	p := newPort(t, 1)
-	p.inputBytes = largeInputBytes
-	sent := p.submit("a", 0)
-	p.relay.HandleInput(p.now, sent.RequestDigest)
-	p.link++
-	canceled, later := p.submit("a", time.Minute), p.submit("a", 0)
-	p.schedule(5*time.Millisecond, func() {
-		p.relay.Disconnect(p.now, sent.Subscriber.Link)
-		p.relay.Cancel(p.now, canceled.Subscriber)
-	})
-	p.runUntilIdle()
-	require.Len(t, sent.voters, record.VoteQuorum, "a job that a seat has goes on without its device")
-	require.Zero(t, len(sent.answers)+len(canceled.answers))
-	require.Equal(t, refusedOnly, later.answers)
-	require.Empty(t, later.acceptedBy)
-	require.Equal(t, 1, p.countSubmissions())
+	for _, inputBytes := range []uint32{0, largeInputBytes} {
+		p := newPort(t, 1)
+		p.inputBytes = inputBytes
+		sent := p.submit("a", 0)
+		p.relay.HandleInput(p.now, sent.RequestDigest)
+		p.link++
+		canceled, later := p.submit("a", time.Minute), p.submit("a", 0)
+		p.schedule(5*time.Millisecond, func() {
+			p.relay.Disconnect(p.now, sent.Subscriber.Link)
+			p.relay.Cancel(p.now, canceled.Subscriber)
+		})
+		p.runUntilIdle()
+		require.Len(t, sent.voters, record.VoteQuorum, "a job that a seat has goes on without its device")
+		require.Zero(t, len(sent.answers)+len(canceled.answers))
+		require.Equal(t, refusedOnly, later.answers)
+		require.Empty(t, later.acceptedBy)
+		require.Equal(t, 1, p.countSubmissions())
+	}
 }
 
 func TestSlowRelayMovesDevicesOnlyToAFarFasterSibling(t *testing.T) {
@@ -368,23 +372,25 @@ func TestRequestsBehindARefusedOneAreRefusedWithoutOffers(t *testing.T) {
 }
 
 func TestDisconnectedDeviceResumesOrPassesOverItsJobs(t *testing.T) {
-	for _, isResumed := range []bool{true, false} {
-		p := newPort(t, 1)
-		p.inputBytes = largeInputBytes
-		slow, next := p.submit("a", 20*time.Second), p.submit("a", 0)
-		p.schedule(time.Second, func() { p.relay.Disconnect(p.now, p.link) })
-		p.schedule(5*time.Second, func() {
-			if isResumed {
-				require.True(t, p.relay.Submit(p.now, slow.Submission))
-			} else {
-				p.heads["a"] = 1 // Another relay has logged it.
-			}
-			require.True(t, p.relay.Submit(p.now, next.Submission))
-		})
-		p.runUntilIdle()
-		require.Contains(t, next.answers, deviceprotocol.AnswerOutcome)
-		require.Equal(t, isResumed, slices.Contains(slow.answers, deviceprotocol.AnswerOutcome))
-		require.Equal(t, isResumed, next.answeredAt > slow.submittedAt+20*time.Second)
+	for _, inputBytes := range []uint32{0, largeInputBytes} {
+		for _, isResumed := range []bool{true, false} {
+			p := newPort(t, 1)
+			p.inputBytes = inputBytes
+			slow, next := p.submit("a", 20*time.Second), p.submit("a", 0)
+			p.schedule(time.Second, func() { p.relay.Disconnect(p.now, p.link) })
+			p.schedule(5*time.Second, func() {
+				if isResumed {
+					require.True(t, p.relay.Submit(p.now, slow.Submission))
+				} else {
+					p.heads["a"] = 1 // Another relay has logged it.
+				}
+				require.True(t, p.relay.Submit(p.now, next.Submission))
+			})
+			p.runUntilIdle()
+			require.Contains(t, next.answers, deviceprotocol.AnswerOutcome)
+			require.Equal(t, isResumed, slices.Contains(slow.answers, deviceprotocol.AnswerOutcome))
+			require.Equal(t, isResumed, next.answeredAt > slow.submittedAt+20*time.Second)
+		}
 	}
 }
 

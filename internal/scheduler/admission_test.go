@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -107,6 +108,7 @@ func TestOwnerReturnsWhileTwoOthersAreSilent(t *testing.T) {
 	r := runModel(t, s)
 	requireAllCertified(t, r)
 	require.LessOrEqual(t, r.getPercentileMs(99, 45_000), 300)
+	knownbug.ExpectFailure(t, "SP1", checkLimit("p99 in ms from 13 s after the return", r.getPercentileMs(99, 25_000), 300))
 }
 
 func TestColdSharedCoresFailNoLongJob(t *testing.T) {
@@ -190,7 +192,7 @@ func TestJobsWithoutInputHideNoOtherJob(t *testing.T) {
 			requireAllCertified(t, r)
 			require.Zero(t, r.refusalCount)
 			require.Zero(t, r.suspectRows)
-			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*6/5)
+			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
 			for owner, isPenalized := range r.penalizedOwners {
 				require.Equal(t, slices.Contains(attackers, record.Owner(owner)), isPenalized, "owner %d", owner)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/consensus"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -261,6 +262,23 @@ func TestWipedEndorserClosesOnlyLaterJobs(t *testing.T) {
 	c.closeJob(earlier, nil, 0, 1, 2, 3, 5)
 	require.NoError(t, seat.Sweep())
 	require.False(t, seat.store.IsIncomplete())
+}
+
+// Seat 4 has lost its disk and caught up, and the faulty seats 5 and 6 propose no close. The simulator's liars never use that time.
+func TestHedgedDirectJobEndsBesideTwoLiarsAndAWipedSeat(t *testing.T) {
+	c := newCluster(t, 14, 4)
+	digest, wiped := c.startDirectJob().RequestDigest, c.startEndorser(4, vfs.NewMem())
+	require.NoError(t, wiped.store.SetIncomplete())
+	require.False(t, wiped.MayDenyOutcome(digest))
+	c.hedgeDirectJob(digest)
+	c.voteWithNonce(digest, correctOutput, acceptanceNonce, 0, 1, 2)
+	c.closeJob(digest, nil, 0, 1, 2, 3)
+	c.applyBlocks(scheduler.DeadlineMs)
+	require.NoError(t, wiped.Sweep())
+	c.apply(4, payload.Payload{Closes: wiped.closes})
+	knownbug.ExpectFailure(t, "DC1", checkLimit("open job count after the deadline", c.scheduler.GetOpenJobCount(), 0))
+
+	findOnly[*record.Outcome](t, c.closeJob(digest, nil, 5))
 }
 
 // correctAckHeights serves a replay whose snapshot points have added heights.

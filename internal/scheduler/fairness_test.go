@@ -94,7 +94,8 @@ func TestSlightOverloadMakesNobodySuspect(t *testing.T) {
 }
 
 // getWorkPercent returns the runs of owner in the 3 s from fromMs, as a percentage of those without faults.
-func getWorkPercent(t *testing.T, rate float64, owner record.Owner, fromMs int, faults ...fault) float64 {
+func getWorkPercent(t *testing.T, owner record.Owner, fromMs int, faults ...fault) float64 {
+	const rate = 350
 	s := newSteadyScenario(7, 64, fromMs+3000, rate)
 	reference := s
 	expected, actual := measureUsage(&reference, fromMs, s.durationMs), measureUsage(&s, fromMs, s.durationMs)
@@ -121,20 +122,29 @@ func TestReturningOwnerGetsItsWork(t *testing.T) {
 			t.Run(fmt.Sprintf("%s_of_owner_%d", name, owner), func(t *testing.T) {
 				t.Parallel()
 				outage, delayMs := outage, 2000
-				if outage.owners, outage.fromMs = []record.Owner{owner}, fromMs; outage.amount > 0 {
+				if outage.owners, outage.fromMs = []record.Owner{owner}, fromMs; outage.behavior == lagSeat {
+					earlyPercent := getWorkPercent(t, owner, outage.untilMs+outage.amount+delayMs, outage)
+					knownbug.ExpectFailure(t, "SP1", checkLimit("percentage of the work that is missing after 2 s", 100-earlyPercent, 20))
 					delayMs = 45_000
 				}
-				require.GreaterOrEqual(t, getWorkPercent(t, 350, owner, outage.untilMs+outage.amount+delayMs, outage), 80.0)
+				require.GreaterOrEqual(t, getWorkPercent(t, owner, outage.untilMs+outage.amount+delayMs, outage), 80.0)
 			})
 		}
 	}
+}
+
+// Each pause costs the jobs in flight a further run.
+func TestRepeatedAbsencesKeepAnOwnerAvoided(t *testing.T) {
+	t.Parallel()
+	pauses := fault{behavior: pauseSeat, owners: attackers[:1], fromMs: 2000, untilMs: 10_000, periodMs: 3000, onMs: 500}
+	knownbug.ExpectFailure(t, "SP1", checkLimit("percentage of the usual work", getWorkPercent(t, attackers[0], 11_000, pauses), 40))
 }
 
 func TestAbsenceDoesNotClearAForgery(t *testing.T) {
 	t.Parallel()
 	forgery := fault{behavior: forge, owners: attackers[:1], fromMs: 1000, untilMs: 1100}
 	pause := fault{behavior: pauseSeat, owners: attackers[:1], fromMs: 3000, untilMs: 4000}
-	require.Zero(t, getWorkPercent(t, 350, attackers[0], 6000, forgery, pause))
+	require.Zero(t, getWorkPercent(t, attackers[0], 6000, forgery, pause))
 }
 
 func TestLaggingSeatKeepsItsDevicesGuaranteed(t *testing.T) {

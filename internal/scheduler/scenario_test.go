@@ -1,13 +1,15 @@
 package scheduler_test
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -54,8 +56,11 @@ func TestFaultFreePeak(t *testing.T) {
 	}
 }
 
-// tailLimitsMs holds the attacks that only relays counter in time, since the log counts no delay below its timers.
-var tailLimitsMs = map[string]int{"delay_blocks": 150, "delay_to_slack": 250, "withhold_pulses": 600, "bunched_inputs": 450}
+// tailLimitsMs bounds the cases of bug SP1, by subtest. Only relays counter these attacks in time, since the log counts no delay below its timers.
+var tailLimitsMs = map[string]int{
+	"port_shares/delay_blocks": 150, "equal_shares/delay_blocks": 150, "port_shares/delay_to_slack": 250, "equal_shares/delay_to_slack": 250,
+	"port_shares/withhold_pulses": 600, "equal_shares/bunched_inputs": 450,
+}
 
 func TestTailStaysFlatUnderAttack(t *testing.T) {
 	forEachShares(t, func(t *testing.T, shares [record.OwnerCount]uint32) {
@@ -73,7 +78,12 @@ func TestTailStaysFlatUnderAttack(t *testing.T) {
 				r := runWithShares(t, shares, s)
 				requireAllCertified(t, r)
 				require.Zero(t, r.refusalCount)
-				require.LessOrEqual(t, r.getPercentileMs(99, measuredMs), cmp.Or(tailLimitsMs[attack.name], faultFreeMs*3/2))
+				tailMs, limitMs := r.getPercentileMs(99, measuredMs), faultFreeMs*3/2
+				if _, subtest, _ := strings.Cut(t.Name(), "/"); tailLimitsMs[subtest] != 0 {
+					knownbug.ExpectFailure(t, "SP1", checkLimit("p99 in ms", tailMs, limitMs))
+					limitMs = tailLimitsMs[subtest]
+				}
+				require.LessOrEqual(t, tailMs, limitMs)
 			})
 		}
 	})
@@ -105,6 +115,8 @@ func TestThreeTimesCapacity(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, float64(certifiedCostMs*record.VoteQuorum)/(workerCount*slots*(overloadMs-2000)), 0.95)
 		require.LessOrEqual(t, r.getPercentileMs(99, 105_000), 70)
+		knownbug.ExpectFailure(t, "SP1", checkLimit("transfers for each job", r.getTransfersPerJob(), 3.2))
+		require.LessOrEqual(t, r.getTransfersPerJob(), 3.5)
 		require.LessOrEqual(t, r.getRunsPerJob(), 3.05)
 	})
 }
@@ -221,6 +233,8 @@ func TestTailStaysFlatWithFewSlots(t *testing.T) {
 			require.Zero(t, r.refusalCount)
 			require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*2)
 			require.LessOrEqual(t, r.getRunsPerJob(), 3.35)
+			knownbug.ExpectFailure(t, "SP1", errors.Join(
+				checkLimit("p99 in ms", r.getPercentileMs(99, fromMs), faultFreeMs*3/2), checkLimit("runs for each job", r.getRunsPerJob(), 3.2)))
 		})
 	}
 }

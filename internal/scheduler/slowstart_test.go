@@ -92,4 +92,5 @@ func TestSlowerOwnersRefuseNoOwnerWithinItsShare(t *testing.T) {
 func TestSlowStartRefusesNoOwnerWithinItsShare(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countRefusalsWithinShares(t, 14, 4, 2000))
+	knownbug.ExpectFailure(t, "SP3", checkLimit("refusal count", countRefusalsWithinShares(t, 14, 4, 0), 0))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -16,7 +17,11 @@ func TestTailStaysFlatWithOneSlowWorker(t *testing.T) {
 
 		r := runWithShares(t, shares, newFullSizeScenario(slow))
 		requireAllCertified(t, r)
-		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*11/10)
+		require.LessOrEqual(t, r.getPercentileMs(99, fromMs), faultFreeMs*21/20)
 
+		r = runWithShares(t, shares, newFullSizeScenario(slow,
+			fault{behavior: withholdRelay, owners: attackers, fromMs: fromMs, amount: 1500}, fault{behavior: reportIdle, owners: attackers, fromMs: fromMs}))
+		requireAllCertified(t, r)
+		knownbug.ExpectFailure(t, "SP1", checkLimit("p99 in ms", r.getPercentileMs(99, fromMs), faultFreeMs*3/2))
 	})
 }

@@ -1,12 +1,14 @@
 package scheduler_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -53,6 +55,9 @@ func TestHonestLoadFillsFiveOwnersWhileTwoWithholdAndFlood(t *testing.T) {
 		require.InEpsilon(t, r.stats.Assignments, r.stats.Outcomes[record.StatusCertified], 0.001, "with the penalized jobs")
 		require.LessOrEqual(t, r.getPercentileMs(99, 80_000), 500)
 		require.LessOrEqual(t, r.getRunsPerJob(), 3.1)
+		knownbug.ExpectFailure(t, "SP1", errors.Join(
+			checkLimit("uncertified job count", int(r.stats.Assignments-r.stats.Outcomes[record.StatusCertified]), 0),
+			checkLimit("p99 in ms of the whole run", r.getPercentileMs(99, 0), 500), checkLimit("runs for each job", r.getRunsPerJob(), 3.05)))
 	})
 }
 
@@ -123,7 +128,7 @@ func TestWithheldRelaysWasteFewRuns(t *testing.T) {
 	t.Parallel()
 	r := runModel(t, newPeakScenario(14, 60_000, 1.2, fault{behavior: withholdRelay, owners: attackers, amount: 1500}))
 	requireAllCertified(t, r)
-	require.Less(t, r.getRunsPerJob(), 3.25)
+	require.Less(t, r.getRunsPerJob(), 3.1)
 }
 
 // Without the hedge budget, each of the attackers' jobs is asked of every owner, which takes 3.8 runs for each job.

@@ -58,6 +58,10 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | T3 | [The scheduler's tests had weaker limits with equal shares](t3-limits-with-equal-shares.md) | partly fixed |
 | RP1 | [Two owners can triple a relay's input timeout](../relay-promise-check.md#finds) | open |
 | RP2 | [Two owners that forward late still get 5% of the jobs together](../relay-promise-check.md#finds) | open |
+| SP1 | [Without a relay, the counters miss the former limits under attack](../changed-tests.md#expected-failures) | open |
+| SP2 | [The SDK's fallback keeps using a bad own seat](../changed-tests.md#expected-failures) | open |
+| SP3 | [A small fleet's first window refuses owners within their shares](../changed-tests.md#expected-failures) | open |
+| DC1 | [Two liars and one wiped seat keep a hedged direct job open](../changed-tests.md#expected-failures) | open |
 | T8 | [Some tests were likely to fail now and then](t8-flaky-tests.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](y1-resend-on-new-connection.md) | partly fixed |
 | Y6 | [A few undercharged jobs got other owners' jobs refused](y6-undercharged-jobs-and-admission.md) | partly fixed |
@@ -66,7 +70,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N48-1 | [Slow uploads let admission accept three times what a user's kernel can finish](n48-1-slow-uploads-overfill-kernel.md) | fixed |
 | N48-6 | [Owners whose kernel crashes count as capacity, and a flood's accepted jobs fail](n48-6-crashing-kernels-count-as-capacity.md) | fixed |
 | Z1 | [One device's backlog of long jobs gets its owner's other devices refused](z1-backlog-refuses-other-device.md) | fixed |
-| T4 | [The open work may take three owners 10.5 s instead of 8.5](t4-open-work.md) | fixed |
+| T4 | [The open work may take three owners 10.5 s instead of 8.5](t4-open-work.md) | its limit is dropped |
 | C1 | [A repeated enrollment undid a concurrent revocation](c1-enrollment-undoes-revocation.md) | fixed |
 | C2 | [A Java client could not connect](c2-empty-certificate-issuer.md) | fixed |
 | C4 | [A subscription got no answer if its seat installed a snapshot](c4-subscription-after-snapshot.md) | fixed |

@@ -62,7 +62,11 @@ func TestLateVotesMakeNoSuspect(t *testing.T) {
 
 // computeKeptPercent gives owner 0 100 runs a second from each device owner. It misses missCount of those of the first rowCount.
 func computeKeptPercent(secondCount, missCount int, rowCount record.Owner) int64 {
-	var m standing.Matrix
+	return runDeliveries(new(standing.Matrix), secondCount, missCount, rowCount)
+}
+
+// runDeliveries is computeKeptPercent with the earlier counts of m.
+func runDeliveries(m *standing.Matrix, secondCount, missCount int, rowCount record.Owner) int64 {
 	for range secondCount {
 		for deviceOwner := range record.Owner(record.OwnerCount) {
 			for index := range 100 {
@@ -81,7 +85,9 @@ func computeKeptPercent(secondCount, missCount int, rowCount record.Owner) int64
 func TestMissedWorkLowersTheWeightOverMinutes(t *testing.T) {
 	for missCount, expected := range map[int][2]float64{0: {100, 100}, 1: {99, 76}, 3: {97, 51}, 100: {92, 1}} {
 		require.InDelta(t, expected[0], computeKeptPercent(10, missCount, record.OwnerCount), 1, "%d%% of misses for 10 s", missCount)
-		require.InDelta(t, expected[1], computeKeptPercent(1200, missCount, record.OwnerCount), 1, "%d%% of misses for 20 minutes", missCount)
+		m := new(standing.Matrix)
+		require.InDelta(t, expected[1], runDeliveries(m, 1200, missCount, record.OwnerCount), 1, "%d%% of misses for 20 minutes", missCount)
+		require.GreaterOrEqual(t, runDeliveries(m, 1200, 0, 0), int64(99), "20 minutes after %d%% of misses", missCount)
 	}
 }
 
