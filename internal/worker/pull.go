@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/precisetimer"
+	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -15,6 +16,8 @@ const (
 	// watches its transfer. Rounds end on multiples of minPullInterval, so that a flood of jobs without inputs causes few wake-ups.
 	minPullInterval = 150 * time.Millisecond
 	maxPullInterval = 4 * time.Second
+	// inlinePullInterval replaces that start for an inline input. No relay watches its transfer, and a held run may never get one.
+	inlinePullInterval = time.Second
 	// An inherited task is declined after inheritedRoundCount rounds.
 	inheritedRoundCount = 3
 	// A round costs the device's owner pullPrice unless the input arrives. Time pays that debt, which may reach maxPullDebt.
@@ -43,7 +46,9 @@ func (w *worker) startPullsLocked(t *task) {
 		return
 	}
 	if t.pull.interval = minPullInterval; t.offeringRelay != nil {
-		t.pull.interval = maxPullInterval
+		if t.pull.interval = maxPullInterval; t.Request.InputBytes <= upload.MaxInlineBytes {
+			t.pull.interval = inlinePullInterval
+		}
 	}
 	delay := t.pull.interval
 	if t.inherited || t.Relay == nil && isAddedReplica(t.findReplica(w.publicKey)) {

@@ -15,8 +15,9 @@ import (
 
 const (
 	// The interval between two pulls doubles from minPullInterval, once each holder has been asked.
-	minPullInterval = 100 * time.Millisecond
-	maxPullInterval = 4 * time.Second
+	minPullInterval    = 100 * time.Millisecond
+	maxPullInterval    = 4 * time.Second
+	inlinePullInterval = time.Second
 	// inheritedPullCount is that of package worker.
 	inheritedPullCount = 3
 )
@@ -187,7 +188,9 @@ func (w *worker) pullInput(t *task) {
 		t.pullAt, t.pullCount = 0, 0
 		return
 	} else if t.pullAt == 0 && t.offeringRelay != nil {
-		t.pullAt = now + maxPullInterval
+		if t.pullAt = now + maxPullInterval; t.Request.InputBytes <= upload.MaxInlineBytes {
+			t.pullAt = now + inlinePullInterval
+		}
 	}
 	if t.pullAt = cmp.Or(t.pullAt, now+minPullInterval); now < t.pullAt {
 		return
