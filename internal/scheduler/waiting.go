@@ -6,14 +6,19 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/scheduler/budget"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 // This file restores the order of a device that sends through several relays. A request that has overtaken its predecessor
 // waits until that is logged, or until its own batch expires.
 
-// maxWaitingRequests bounds those of one device owner. Each costs a lookup in every commit.
-const maxWaitingRequests = 1024
+const (
+	// maxWaitingRequests bounds those of one device owner. Each costs a lookup in every commit.
+	maxWaitingRequests = 1024
+	// maxWaitingMs bounds the remaining lifetime of a waiting request's batch. An honest relay gives it 2 s.
+	maxWaitingMs = 5000
+)
 
 type waitingRequest struct {
 	carrier record.Owner
@@ -32,14 +37,28 @@ func (w *waitingRequest) code(c *codec.Codec) {
 	}
 }
 
-// addWaitingRequest reports false if the owner's list is full. It keeps that sorted by sequence.
+// addWaitingRequest reports false if the owner's list is full or batch expires too late. It keeps the list sorted by sequence.
+// A carrier has one entry for each request, with the latest expiry, so that it cannot fill the list with copies of a signed batch.
 func (s *Scheduler) addWaitingRequest(carrier record.Owner, batch *payload.RelayBatch, submission *payload.Submission, digest record.Digest) bool {
 	waiting := s.directories[batch.Relay.Owner].waiting
-	if len(waiting) >= maxWaitingRequests {
+	if batch.ExpiryMs > uint64(s.clock.nowMs)+maxWaitingMs {
 		return false
 	}
 	added := waitingRequest{carrier, digest, payload.RelayBatch{Relay: batch.Relay, Key: batch.Key, ExpiryMs: batch.ExpiryMs, Submissions: []payload.Submission{*submission}}}
-	index := sort.Search(len(waiting), func(index int) bool { return waiting[index].getJobID().Sequence > submission.Request.JobID.Sequence })
+	sequence := submission.Request.JobID.Sequence
+	index := sort.Search(len(waiting), func(index int) bool { return waiting[index].getJobID().Sequence >= sequence })
+	for ; index < len(waiting) && waiting[index].getJobID().Sequence == sequence; index++ {
+		if earlier := &waiting[index]; earlier.carrier == carrier && earlier.digest == digest {
+			if batch.ExpiryMs > earlier.batch.ExpiryMs {
+				*earlier = added
+			}
+			s.authors[carrier].budget.Requests.ChargeUnits(budget.IgnoredEntryUnits)
+			return true
+		}
+	}
+	if len(waiting) >= maxWaitingRequests {
+		return false
+	}
 	s.directories[batch.Relay.Owner].waiting = slices.Insert(waiting, index, added)
 	return true
 }

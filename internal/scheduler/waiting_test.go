@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,13 @@ func (c *cluster) newChain(carrier record.Owner, count int, isAhead bool) (chain
 		request.JobID.Sequence, request.PreviousDigest = request.JobID.Sequence+1, c.Manifest.ID().Hash(&request)
 	}
 	return chain
+}
+
+// copyRelayBatch returns the submissions of entries in a batch for carrier that expires in lifetimeMs.
+func (c *cluster) copyRelayBatch(entries payload.Payload, carrier record.Owner, lifetimeMs uint64) payload.Payload {
+	return c.newRelayBatch(carrier, nil, func(batch *payload.RelayBatch) {
+		batch.Submissions, batch.ExpiryMs = entries.RelayBatches[0].Submissions, c.clockMs+lifetimeMs
+	})
 }
 
 func listAssignedSequences(result *scheduler.Result) (sequences []uint64) {
@@ -50,6 +58,7 @@ func runWaitingRequests(t *testing.T, observe observer) {
 		require.Empty(t, result.Records)
 		require.Empty(t, result.Skips)
 	}
+	require.Empty(t, c.apply(carrier+1, c.copyRelayBatch(chain[2], carrier+1, 100)).Skips)
 	result := c.apply(carrier, chain[0])
 	require.Equal(t, []uint64{1, 2, 3}, listAssignedSequences(result))
 	require.Equal(t, []scheduler.SkipReason{scheduler.SkipDuplicate}, listSkipReasons(result))
@@ -62,12 +71,22 @@ func runWaitingRequests(t *testing.T, observe observer) {
 	require.Equal(t, []scheduler.SkipReason{scheduler.SkipStaleBatch}, listSkipReasons(c.applyBlocks(200)))
 	require.Equal(t, []uint64{4}, listAssignedSequences(c.apply(carrier, c.newChain(carrier, 1, true)[0])))
 
-	// An owner's list has a limit.
+	// A batch that expires too late would keep its entry for free.
+	ahead := c.newChain(carrier, 2, true)[1]
+	require.Equal(t, []scheduler.SkipReason{scheduler.SkipGap}, listSkipReasons(c.apply(carrier, c.copyRelayBatch(ahead, carrier, 6000))))
+
+	// Copies through one carrier share one entry, which has the latest expiry.
 	const limit = 1024
+	copies := payload.Payload{RelayBatches: slices.Repeat(ahead.RelayBatches, limit+1)}
+	require.Empty(t, c.apply(carrier, copies).Skips)
+	require.Empty(t, c.apply(carrier, c.copyRelayBatch(ahead, carrier, 400)).Skips)
+	require.Empty(t, c.applyBlocks(200).Skips)
+	require.Equal(t, []scheduler.SkipReason{scheduler.SkipStaleBatch}, listSkipReasons(c.applyBlocks(400)))
+
+	// An owner's list has a limit.
 	var flood payload.Payload
-	batch := c.newChain(testRelay.Owner, 2, true)[1].RelayBatches[0]
-	for range limit + 1 {
-		flood.RelayBatches = append(flood.RelayBatches, batch)
+	for _, entries := range c.newChain(testRelay.Owner, limit+2, true)[1:] {
+		flood.RelayBatches = append(flood.RelayBatches, entries.RelayBatches...)
 	}
 	require.Equal(t, []scheduler.SkipReason{scheduler.SkipGap}, listSkipReasons(c.apply(testRelay.Owner, flood)))
 	require.Len(t, c.applyBlocks(200).Skips, limit)
