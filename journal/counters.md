@@ -56,6 +56,14 @@ The simulator on the seeds 101 to 103, which no tuning had seen, against 605f242
 | A tenth of them | 327, 329, 265; 58, 61, 59 | 369, 287, 359; 57, 60, 58 |
 | Equal shares at 80% load: the busiest owner's p99, with no refusal | 526, 470, 865 | 472, 413, 740 |
 
+On real processes, `peak` ran at 300 jobs/s for 12 s, on 21 workers of 24 slots with shares 4,1,1,1,1,1,1, on five cores of a machine with a load average of over 170.
+The old build is 82f92787, so the difference includes other changes of the day. No job failed, and no honest owner was refused.
+
+| Honest added p99 in ms, seeds 104 and 105, one run each | Old | New |
+|---|---|---|
+| `withhold_costly` | 345, 433 | 280, 229 |
+| The generated attack | 268, 297 | 77, 169 |
+
 ## What got worse
 
 The path through a seat is slower under attack, since the log no longer sees delays below its timers.

@@ -50,7 +50,7 @@ With `port` at 60 jobs/s and 5 slots, the p99 without faults was 186 and 204. It
 | A carrier that acked and dropped votes kept its relay for a second | 787 | 149, and the row above |
 | Relays bound a forger until the next view, and replaced its runs only after they ended | First second: 750 to 935. At 392890d no job took over 343 | No job over 437 |
 
-`withhold_costly` is open. A miss counts for at most 500 ms among about twenty timely runs, whatever it cost the job.
+`withhold_costly` is open. A miss counts for at most 500 ms among about twenty timely runs, whatever it cost the job. [Counters](counters.md) later weighed it by its cost.
 
 ## A relay's death
 
