@@ -19,9 +19,9 @@ const (
 	// baseBytes is the charge for a connection with one HTTP request. A charge beyond it is the connection's excess.
 	baseBytes = 3 * unitBytes
 	// maxAccountsBytes bounds the charges of all authenticated connections, maxAccountBytes those of one
-	// Account, and maxAccountExcessBytes their excess.
-	maxAccountsBytes      = 2 << 30
-	maxAccountBytes       = 1 << 30
+	// Account, and maxAccountExcessBytes their excess. They keep a seat within 1 GiB (journal/device-memory.md).
+	maxAccountsBytes      = 512 << 20
+	maxAccountBytes       = 448 << 20
 	maxAccountExcessBytes = 384 << 20
 	// heapOverhead converts live bytes to resident ones, at the garbage collector's default setting.
 	heapOverhead = 2

@@ -163,7 +163,7 @@ func TestClientThatDelaysItsHandshakeSurvivesEmptyConnections(t *testing.T) {
 
 func TestOneOwnerCannotTakeAllMemory(t *testing.T) {
 	l := newLimiter(1<<20, defaultMaxConnections)
-	require.Equal(t, 32_768, countOpen(admitSockets(l, 1, 40_000, 0)...))
+	require.Equal(t, 14_336, countOpen(admitSockets(l, 1, 40_000, 0)...))
 }
 
 func TestInvalidCredentialsDelayOnlyTheirOwnConnection(t *testing.T) {

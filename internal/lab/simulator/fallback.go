@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/sender"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxJobsAtSeats = 8
 	// overdueInterval separates the collections and the offers of an overdue job.
 	overdueInterval = time.Second
+	// maxTransferTime is how long an upload keeps a further one from starting.
+	maxTransferTime = 8 * time.Second
 )
 
 type fallback struct {
@@ -37,8 +40,9 @@ type collection struct {
 	watchedSeats [record.OwnerCount]bool
 	// replicas lists those that may lack the input. An extension that names one again shows that it has lost it.
 	replicas []record.Endpoint
-	// offer is the last upload to a replica, or nil.
-	offer *transfer
+	// offers maps the uploads to replicas to their start times.
+	offers      map[*transfer]time.Duration
+	isDelivered bool
 }
 
 // discoverRelays takes the own seat's list, or else the relays that three seats list.
@@ -134,8 +138,8 @@ func (c *client) watchJob(j *job, seat record.Owner) {
 }
 
 func (c *client) endCollection(j *job) {
-	if j.offer != nil {
-		j.offer.isFinished = true
+	for offer := range j.offers {
+		offer.isFinished = true
 	}
 	for seat, isWatched := range j.watchedSeats {
 		if isWatched {
@@ -158,7 +162,7 @@ func (c *client) handleSeatAnswers(seat record.Owner, answers []deviceprotocol.A
 		case answer.Kind == deviceprotocol.AnswerAck && j.ack == nil:
 			s.counters["AcksAtSeats"]++
 			if c.acceptAck(j, answer.Ack); answer.Ack.Record.Relay != nil && !c.usesSeats {
-				c.uploader.startTransfer(answer.Ack.Record.Relay, j.newTransfer(func(transferStatus) {}))
+				c.uploader.startTransfer(answer.Ack.Record.Relay, j.newTransfer(func(status transferStatus) { j.isDelivered = j.isDelivered || status.isDelivered }))
 			} else {
 				c.offerInput(j)
 			}
@@ -199,26 +203,34 @@ func (c *client) startCollection(j *job, delay time.Duration) {
 	c.schedule(delay, func() { collect(c.owner) })
 }
 
-// offerInput uploads to each listed replica in turn, unless such a round is running. The others meanwhile pull the first copy.
-func (c *client) offerInput(j *job) {
-	if j.offer == nil || j.offer.isFinished {
-		c.continueOffers(j, len(j.replicas))
-	}
-}
+// offerInput uploads to the listed replicas as package client does: the first copy of a streamed input to one at a time, and
+// otherwise to three. A failed one waits for the next call.
+func (c *client) offerInput(j *job) { c.continueOffers(j, new(len(j.replicas))) }
 
-func (c *client) continueOffers(j *job, remainingCount int) {
-	if remainingCount == 0 {
-		return
+func (c *client) continueOffers(j *job, remainingCount *int) {
+	freeCount := record.VoteQuorum
+	if !j.isDelivered && j.request.InputBytes > sender.MaxInlineBytes && !c.usesSeats {
+		freeCount = 1
 	}
-	replica := j.replicas[0]
-	j.replicas, j.offer = j.replicas[1:], j.newTransfer(func(status transferStatus) {
-		if status.isFinal && !status.isDelivered {
-			j.addReplicas([]record.Endpoint{replica})
+	for offer, startedAt := range j.offers {
+		if !offer.isFinished && c.getUptime()-startedAt < maxTransferTime {
+			freeCount--
 		}
-		if status.isFinal {
-			c.continueOffers(j, remainingCount-1)
+	}
+	for ; min(freeCount, *remainingCount, len(j.replicas)) > 0; freeCount-- {
+		replica := j.replicas[0]
+		offer := j.newTransfer(func(status transferStatus) {
+			if j.isDelivered = j.isDelivered || status.isDelivered; status.isFinal && !status.isDelivered {
+				j.addReplicas([]record.Endpoint{replica})
+			}
+			if status.isFinal && !j.hasEnded {
+				c.continueOffers(j, remainingCount)
+			}
+		})
+		if j.offers == nil {
+			j.offers = map[*transfer]time.Duration{}
 		}
-	})
-	j.offer.noForward = true
-	c.uploader.startTransfer(&replica, j.offer)
+		j.replicas, j.offers[offer], offer.noForward, *remainingCount = j.replicas[1:], c.getUptime(), true, *remainingCount-1
+		c.uploader.startTransfer(&replica, offer)
+	}
 }
