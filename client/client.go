@@ -11,6 +11,13 @@
 //     earlier seats keep theirs, and may still answer.
 //   - A job has no goroutine, and a timer only at the seats. Each shard has one lock and one stream per seat or relay,
 //     and signs, verifies, does I/O and calls observers outside that lock.
+//
+// The files are grouped by job:
+//   - outbox_*: a device's chain of requests, and its directory.
+//   - sending, relay* and discovery: the path of a job to its relay, around package sender.
+//   - seat_*: the path of a job without a relay.
+//   - read_*: questions to several seats.
+//   - epoch_*: amendments and kernel releases.
 package client
 
 import (
@@ -19,7 +26,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -34,18 +40,8 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-const (
-	// handshakeTimeout bounds the TLS handshake with a seat.
-	handshakeTimeout = 10 * time.Second
-	// readIdleTimeout closes a connection for unary reads, which costs a seat three times as much memory.
-	readIdleTimeout = time.Minute
-	// readSilenceTimeout closes such a connection if a ping has had no effect for 10 s.
-	readSilenceTimeout = handshakeTimeout + 10*time.Second
-	// maxHTTP2FrameBytes is the protocol's minimum, so that the client acknowledges a long response as it arrives.
-	maxHTTP2FrameBytes = 16 << 10
-	// maxConcurrentReads bounds the unary reads that one Client has in flight at each seat.
-	maxConcurrentReads = 64
-)
+// handshakeTimeout bounds the TLS handshake with a seat.
+const handshakeTimeout = 10 * time.Second
 
 // Dialer opens the TCP connections to seats and workers.
 type Dialer interface {
@@ -169,62 +165,6 @@ func New(m *manifest.Manifest, options Options) *Client {
 		c.shards = append(c.shards, newShard(c))
 	}
 	return c
-}
-
-func (c *Client) newTransport(seat record.Owner) *http.Transport {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	return &http.Transport{
-		Protocols:              protocols,
-		TLSClientConfig:        c.newSeatTLSConfig(seat),
-		TLSHandshakeTimeout:    handshakeTimeout,
-		IdleConnTimeout:        readIdleTimeout,
-		MaxConnsPerHost:        1,
-		MaxResponseHeaderBytes: maxHeaderBytes,
-		DisableCompression:     true,
-		DialContext:            func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dialReadSocket(ctx, seat) },
-		// The answer to a ping may wait behind a long response, so ownedSocket detects silence instead.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: handshakeTimeout, PingTimeout: time.Hour, MaxReadFrameSize: maxHTTP2FrameBytes},
-	}
-}
-
-// dialReadSocket connects to seat for unary calls. The dial outlives its call and blocks the seat's later calls, so
-// Close ends the socket, as does a move of the seat before the first received byte.
-func (c *Client) dialReadSocket(ctx context.Context, seat record.Owner) (net.Conn, error) {
-	m := c.GetManifest()
-	socketContext, cancelSocket := context.WithCancel(c.ctx)
-	stopWatching := watchSeatAddress(socketContext, m, seat, cancelSocket)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(socketContext, cancel)()
-	socket, err := transport.Connect(ctx, c.network, m.Owners[seat].SeatAddress)
-	c.recordDial(seat, err)
-	if err != nil {
-		cancelSocket()
-		return nil, err
-	}
-	context.AfterFunc(socketContext, func() { _ = socket.Close() })
-	return &ownedSocket{Conn: socket, release: cancelSocket, stopWatching: stopWatching, receivedBytes: &c.receivedBytes[seat]}, nil
-}
-
-// ownedSocket is a connection that closes with its Client, or after readSilenceTimeout.
-type ownedSocket struct {
-	net.Conn
-	release, stopWatching func()
-	receivedBytes         *atomic.Int64
-}
-
-func (s *ownedSocket) Read(buffer []byte) (int, error) {
-	defer s.stopWatching()
-	defer time.AfterFunc(readSilenceTimeout, s.release).Stop()
-	byteCount, err := s.Conn.Read(buffer)
-	s.receivedBytes.Add(int64(byteCount))
-	return byteCount, err
-}
-
-func (s *ownedSocket) Close() error {
-	defer s.release()
-	return s.Conn.Close()
 }
 
 func (c *Client) getUploader() *upload.Client {

@@ -50,7 +50,7 @@ Each of these failed a seed, and the fault was the simulator's.
 - Recovering seats counted toward the quorum of the 30 s.
 - Rivals were expected to use workers that were busy with their own devices' jobs.
 - A service run had a dead seat beside two lying ones, which leaves only four timely seats. It showed stalls of 1 s; a race now takes a third rival.
-- The fallback's model offered an input to all replicas at once, which congested slow uplinks until jobs failed. It now takes one at a time, as the SDK does for the first copy of a large input that is on time. The SDK's other cases, with up to three transfers, are not modeled.
+- The fallback's model offered an input to all replicas at once, which congested slow uplinks until jobs failed. It now runs as many as the SDK: one for the first copy of a large input that is on time, and otherwise three.
 - Workers dialed each other at their first job, where the product connects ahead. At a round trip of 40 ms, those offers timed out, and two liars got the job: 1.7 s.
 
 ## What needs a decision

@@ -50,6 +50,7 @@ func (s *Server) Register(server *transport.Server) {
 
 // serveFrames is Exchange without HTTP/2, which takes several times the memory of an idle connection.
 func (s *Server) serveFrames(ctx context.Context, conn *transport.Conn) {
+	conn.DisableTCPKeepalive() // An idle stream ends by its timeout.
 	// A frame cannot carry the error. The client sees the connection close, and fails over.
 	_ = s.serveStream(ctx, batchStream{
 		receive: func() ([]byte, error) {

@@ -169,6 +169,7 @@ func (l *link) runStream(ctx context.Context, delay time.Duration) error {
 	if err != nil {
 		return err
 	}
+	stream.DisableTCPKeepalive()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
