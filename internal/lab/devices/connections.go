@@ -2,6 +2,7 @@ package devices
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -14,6 +15,8 @@ import (
 
 // maxConnectTime ends the measurement before the SDK closes the first idle connection to a relay.
 const maxConnectTime = 230 * time.Second
+
+const lagPollInterval = 100 * time.Millisecond
 
 // ConnectionCost is what DeviceCount devices cost that start together, run one job each, and stay connected.
 type ConnectionCost struct {
@@ -67,16 +70,24 @@ func (e *experiment) connectDevices(ctx context.Context, clients []*client.Clien
 	group.SetLimit(e.Concurrency)
 	for index, sdk := range clients {
 		group.Go(func() error {
-			err := e.runJob(ctx, sdk, identities[index])
-			if err == nil && e.ReadsJobs {
-				id := record.JobID{Device: record.DeviceID{Name: identities[index].Principal.Name}, Sequence: 1}
-				_, err = sdk.GetJob(ctx, identities[index], id, client.ReadOptions{Seat: new(record.Owner), Wait: true})
+			if err := e.runJob(ctx, sdk, identities[index]); err != nil || !e.ReadsJobs {
+				return err
 			}
-			return err
+			return readFirstJob(ctx, sdk, identities[index])
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("connecting %d devices within %v, with an open file for each connection: %w", len(clients), maxConnectTime, err)
 	}
 	return nil
+}
+
+// readFirstJob asks only the own seat, which may lag behind the one that has carried the job.
+func readFirstJob(ctx context.Context, sdk *client.Client, identity client.Identity) error {
+	id := record.JobID{Device: record.DeviceID{Owner: identity.Principal.Owner, Name: identity.Principal.Name}, Sequence: 1}
+	for ; ; time.Sleep(lagPollInterval) {
+		if _, err := sdk.GetJob(ctx, identity, id, client.ReadOptions{Seat: &id.Device.Owner, Wait: true}); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
 }
