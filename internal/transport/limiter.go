@@ -18,11 +18,11 @@ const (
 	unitBytes = 32 << 10
 	// baseBytes is the charge for a connection with one HTTP request. A charge beyond it is the connection's excess.
 	baseBytes = 3 * unitBytes
-	// maxAccountsBytes bounds the charges of all authenticated connections, maxAccountBytes those of one
-	// Account, and maxAccountExcessBytes their excess. They keep a seat within 1 GiB (journal/device-memory.md).
-	maxAccountsBytes      = 512 << 20
-	maxAccountBytes       = 448 << 20
+	// maxAccountsBytes bounds the charges of all authenticated connections, and maxAccountExcessBytes the excess of one Account.
+	maxAccountsBytes      = 2 << 30
 	maxAccountExcessBytes = 384 << 20
+	// maxAccountsBaseBytes bounds those charges without their excess, so that idle devices leave a seat within 1 GiB (journal/device-memory.md).
+	maxAccountsBaseBytes = 448 << 20
 	// heapOverhead converts live bytes to resident ones, at the garbage collector's default setting.
 	heapOverhead = 2
 	// heldStepBytes is the resolution of the charge for held bytes. Within a step, a change takes no lock.
@@ -181,19 +181,31 @@ func (l *limiter) updateChargeLocked(lease *Lease) {
 		for account.excessBytes > maxAccountExcessBytes {
 			l.evictLocked(account.selectLargest(account == &l.accounts[AccountShared]))
 		}
-		for account.chargedBytes > maxAccountBytes {
-			l.evictLocked(account.selectInactive())
-		}
 	}
-	for l.stats.AuthenticatedCount > l.maxAuthenticatedCount || l.accountsBytes > l.maxAuthenticatedBytes {
-		largest := slices.MaxFunc(l.accounts[:AccountExempt], func(a, b group) int { return cmp.Compare(a.chargedBytes, b.chargedBytes) })
-		if len(largest.leases) == 0 {
-			break
-		}
-		l.evictLocked(largest.selectInactive())
-	}
+	l.evictFromLargestLocked(func(g group) int64 { return g.chargedBytes - g.excessBytes }, func() bool { return l.sumBaseBytesLocked() > maxAccountsBaseBytes })
+	l.evictFromLargestLocked(func(g group) int64 { return g.chargedBytes }, func() bool {
+		return l.stats.AuthenticatedCount > l.maxAuthenticatedCount || l.accountsBytes > l.maxAuthenticatedBytes
+	})
 	for len(l.anonymous)+l.stats.AuthenticatedCount > cap(l.descriptors) || l.stats.AnonymousBytes > maxAnonymousBytes {
 		l.evictLocked(l.selectAnonymousLocked())
+	}
+}
+
+func (l *limiter) sumBaseBytesLocked() (baseBytes int64) {
+	for index := range l.accounts[:AccountExempt] {
+		baseBytes += l.accounts[index].chargedBytes - l.accounts[index].excessBytes
+	}
+	return baseBytes
+}
+
+// evictFromLargestLocked evicts inactive connections of the account with the most getBytes, while isExceeded.
+func (l *limiter) evictFromLargestLocked(getBytes func(group) int64, isExceeded func() bool) {
+	for isExceeded() {
+		largest := slices.MaxFunc(l.accounts[:AccountExempt], func(a, b group) int { return cmp.Compare(getBytes(a), getBytes(b)) })
+		if len(largest.leases) == 0 {
+			return
+		}
+		l.evictLocked(largest.selectInactive())
 	}
 }
 

@@ -163,7 +163,10 @@ func TestClientThatDelaysItsHandshakeSurvivesEmptyConnections(t *testing.T) {
 
 func TestOneOwnerCannotTakeAllMemory(t *testing.T) {
 	l := newLimiter(1<<20, defaultMaxConnections)
-	require.Equal(t, 14_336, countOpen(admitSockets(l, 1, 40_000, 0)...))
+	first := admitSockets(l, 1, 40_000, 0)
+	require.Equal(t, 14_336, countOpen(first...))
+	second := admitSockets(l, 1, 40_000, 1)
+	require.Equal(t, []int{7168, 7168}, []int{countOpen(first...), countOpen(second...)})
 }
 
 func TestInvalidCredentialsDelayOnlyTheirOwnConnection(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// defaultMaxConnections bounds the authenticated connections, unless RLIMIT_NOFILE allows fewer.
-	defaultMaxConnections = maxAccountsBytes / unitBytes
+	defaultMaxConnections = 1 << 16
 	// maxClientCertificateBytes bounds a client's X.509 chain, whose parsed form can be 70 times as large.
 	maxClientCertificateBytes = 1 << 10
 	// expectedDescriptorCount covers the devices of a relay whose siblings have failed. Their table takes 128 KiB.
