@@ -58,11 +58,16 @@ func (c *Client) acquireReadWindow(ctx context.Context, responseBytes int) (rele
 	w := &c.readWindow
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	defer context.AfterFunc(ctx, func() { c.releaseReadWindow(0, false) })()
+	defer context.AfterFunc(ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.freed.Broadcast()
+	})()
 	for !w.hasRoom(c, responseBytes) && ctx.Err() == nil {
 		w.freed.Wait()
 	}
 	w.pendingBytes += responseBytes
+	w.freed.Signal() // The next read may fit too.
 	timer := time.AfterFunc(rebaseTimeout+coldRoundTrips*c.roundTrip.get(), func() { c.releaseReadWindow(responseBytes, false) })
 	return func(isDelivered bool) {
 		if timer.Stop() {
@@ -76,7 +81,7 @@ func (c *Client) releaseReadWindow(responseBytes int, isDelivered bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.release(c, responseBytes, isDelivered)
-	w.freed.Broadcast()
+	w.freed.Signal()
 }
 
 // sendWindow holds the jobs of one owner's devices in one shard, from a request to a seat until a worker has the input. Their deadlines

@@ -85,6 +85,8 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [device-connections](device-connections.md) | The cost of many open connections, and of cold ones. |
 | [connection-limits](connection-limits.md) | One bound on what anonymous clients hold, and which connection to evict. |
 | [sdk-failover](sdk-failover.md) | Failing over fast without multiplying the load. |
+| [sdk-fallback](sdk-fallback.md) | A few rules for a device without a relay, measured against a cluster of 392890d. |
+| [device-memory](device-memory.md) | The memory of 100,000 devices at seats and workers, and a device's CPU time for a job. |
 | [one-sender](one-sender.md) | One process sends a directory's jobs, and a nonce finds a job that a copy has run. |
 | [sdk-outbox](sdk-outbox.md) | One device directory shared by many processes, and the inputs of failed jobs. |
 | [pacing](pacing.md) | Starting a deadline only when the input can meet it, timeouts at a long round trip, and uploads on a congested link. |
