@@ -80,6 +80,17 @@ Six had no refusal, and a p99 of 0.4 to 1.5 s. In seven it reached 6 to 13 s, ne
 
 ## The case in the lab
 
+`busy-links` on 32 quiet cores, old and new in turn, on seeds that nothing was tuned to. The new build also has [busy devices on several relays](busy-device.md) and direct certificates.
+
+| Seed | Floor | 82f92787: p50 / p99; honest refusals | 05ed85eb | Times the floor |
+|---|---:|---|---|---:|
+| 11 | 212 | 80 / 913; 3 | 51 / 295; 0 | 1.39 |
+| 12 | 148 | 90 / 1,132; 18 | 52 / 258; 0 | 1.75 |
+| 13 | 205 | 115 / 1,292; 53, at 29% steal | 49 / 499; 0 | 2.43 |
+
+The target of 1.25 is **missed**. The first second is the worst in each run, with a p99 of 541 to 1,023; the median second's is about 190. In it the attack starts and the links shrink, so
+relays know no liar yet, and the measured capacity is too high. Which of the two matters was not measured.
+
 **The simulator's case is easier than the lab's.** There the liars' devices still send, and upload to the replicas themselves once their relays withhold. No reply steers those bytes, and the honest links are about 80% busy instead of 62%.
 A copy at a quarter of the rate and of the links, on five cores that were 85% busy, had a p99 of 2,490 against a floor of 427, with over 100 honest refusals. A capacity that fades in 1 s instead of 5 gave 2,354. Each is one run.
 Half of the slowest jobs waited at the busiest owner's devices. Without the liars' jobs the p99 was 1,308, where four times the simulator's is 880. The copy does not scale the product's timeouts, so it refuses sooner than the case.
