@@ -56,6 +56,8 @@ The simulator on the seeds 101 to 103, which no tuning had seen, against 605f242
 | A tenth of them | 327, 329, 265; 58, 61, 59 | 369, 287, 359; 57, 60, 58 |
 | Equal shares at 80% load: the busiest owner's p99, with no refusal | 526, 470, 865 | 472, 413, 740 |
 
+A relay now adds no hedge that would queue for over half of its run time. A quarter gave 98 to 100% of the peak, but made an honest owner suspect beside a flood in 2 of 12 runs. Half did in none of 12.
+
 On real processes, `peak` ran at 300 jobs/s for 12 s, on 21 workers of 24 slots with shares 4,1,1,1,1,1,1, on five cores of a machine with a load average of over 170.
 The old build is 82f92787, so the difference includes other changes of the day. No job failed, and no honest owner was refused.
 
@@ -79,7 +81,7 @@ The path through a seat is slower under attack, since the log no longer sees del
 | ID | State |
 |---|---|
 | Z1, N22-4, N42-1, N48-1, N48-6 | Their tests pass. |
-| N15-4 | Passes without relays. Through relays, jobs of 10 s still fail in an overload, as on the old rules: workers suspend a long run for others' shares, and promote it only at 16 s. |
+| N15-4 | Passes without relays. Through relays, jobs of 10 s still fail in an overload, as on the old rules: workers suspend a long run for others' shares, and promote it only at 16 s. On workers of one slot, a job of 2 s failed in 7 of 10 seeds, although the seed of `TestRelayedLongJobsFailNoJob` passes. |
 | N15-5 | One job of 8 s in about 2,000 fails at 84% of five owners' slots. Two withholders leave time for one replacement, which must find a slot. |
 | N56-3 | Open. On workers of one slot a single run fills an owner's room. Two cases of stalled inputs that passed before now belong here. |
 | K8 | Passes for workers. It stays for a flood of seats that then slow down fourfold, whose queue is in consensus. |
