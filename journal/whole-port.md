@@ -53,3 +53,7 @@ With those as the default, on one set of machines, builds in turn:
 | A seventh without liars, with all that seats send 10 ms late | 61 / 267, 61 / 225 | 55 / 204, 58 / 215 |
 
 No gain shows beyond the machines' noise, so they were deleted, with 500 lines. An ack at a distance takes one message longer again.
+
+## The second run
+
+**Question:** with those changes, counters in the log, link queues and direct certificates, does the busiest owner keep up at full size, and how far is the tail from the floor?
