@@ -69,6 +69,7 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 | Test | What it lost |
 |---|---|
 | The simulator's load tests | `maxTail` is 8 times the fault-free p99 since direct certificates: 96 ms against 12. Late messages give 54 ms, and the other four attacks 12. The tail counts from 4 s after the onset instead of 2.5. Nothing bounds a slow worker's tail, or the latency and refusals of an owner beyond its share. |
+| `TestRelayedLongJobsFailNoJob` on one slot | It passes on its one seed, but jobs of 2 s fail on 7 of 10 seeds, as its authors measured. N15-4 names the case. |
 | Growing floods, floods of one owner, a flood that starts after the honest load | They pass without relays, but take minutes of CPU, and stay deleted. |
 | `TestOpenWorkIsBounded...`, `TestEachDimensionIsBounded` | 13 s of the fleet's work instead of 4.5, and 34,000 jobs instead of 5,000. T4 was not fixed: its limit is gone. |
 | `TestDeclaredQueueDoesNotPostponeTheExtensionToAllOwners` | 16 and 23 s instead of 11. The 25 s deadline has less margin. |
@@ -83,6 +84,6 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 
 - **Gone:** early starts and proofs, input reports, stragglers, slack, the connection's credit, the pull pacer, the fleet protocol, the policy's moves, the copy budget, the SDK's outcome estimator and the skimming decoder.
   The bounds on memory, pulls and forgeries that they covered have successors.
-- **As strict:** the relay's tests of carriers and reply timeouts, the sender's model, the planted bugs (none is removed, five are new), the lab's attackers and hard cases, and the ledger's, records' and sandbox's tests.
+- **As strict:** the relay's tests of carriers and reply timeouts, the sender's model, the simulator's fallback, the connection limits, the planted bugs (none is removed, five are new, and all 18 on the job's path were caught at rules 45), the lab's attackers and hard cases, and the ledger's, records' and sandbox's tests.
   `TestReplayedAckRepaysNoCredit` now waits for the vote, keeps its limit, and fails if a replay repays credit.
 - **Dropped known issues:** Z1, N22-4, N42-1, N48-1, N48-6, N37-4 and N41-4 are assertions on the same workloads. N48-1's has lost its input reports. W1-clock's test now gives the relay a clock for each second, as the seats do.
