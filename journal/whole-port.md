@@ -57,3 +57,48 @@ No gain shows beyond the machines' noise, so they were deleted, with 500 lines. 
 ## The second run
 
 **Question:** with those changes, counters in the log, link queues and direct certificates, does the busiest owner keep up at full size, and how far is the tail from the floor?
+
+**It keeps up, and its p99 is below the floor's.** The same trace on 247 new machines of the same sizes, at 05ed85eb, in the order of the rows. Every job was certified, and no promise was broken.
+The limit is the floor: the same inputs over bare TLS through three workers of the five honest owners, avoiding slow ones. Its senders judge a worker by probes and their own bytes in flight, where a relay asks five candidates,
+so it is no lower bound for the tail. 392890d was not run on these machines; on others it had 258 / 2,216 with quiet seats ([port-baseline](port-baseline.md)).
+
+| Run | Honest p50 / p99 / p99.9, ms | Honest refusals | Runs, transfers a job | Steal: workers; seats; the worst seat |
+|---|---|---:|---|---|
+| Attack | 98 / 400 / 666 | 3 | 3.01, 3.20 | 10; 11; 40% |
+| The floor under the attack | 68 / 505 / 892 | | | |
+| Attack | 101 / 390 / 800 | 33 | 3.01, 3.20 | 9; 18; 48% |
+| No faults | 87 / 310 / 654 | 59 | 3.00, 3.02 | 11; 18; 46% |
+
+A third attacked run was cut off when the machines were given back. The refusals are mostly the SDK's own reports of a job without an ack after 1.2 s.
+
+### Where the time goes
+
+The first attacked run. The last column ranks the machines at which a phase ended by the p99 of their jobs.
+
+| Phase, ms | Typical | Slowest 1% | Half of the machines; 90%; the last |
+|---|---:|---:|---|
+| Hashing, and waits in the SDK | 0.9 | 43 | 8; 139; 524 |
+| Device to relay | 5.6 | 19 | 26; 56; 145 |
+| Until the last hedge | 0 | 12 | 146; 263; 465 |
+| Offers | 13.6 | 25 | 45; 66; 205 |
+| Input to the first worker | 8.8 | **123** | 135; 273; 961 |
+| Input to the last voter | 26.5 | **137** | 140; 239; 575 |
+| Slot, and run beyond its cost | 0.9 | 1 | 4; 14; 63 |
+| Vote to the relay, and held there | 4.0 | 16 | 19; 37; 140 |
+| Endorsements, or the vote's ordering | **34.3** | 98 | 151; 202; 449 |
+| Proof, delivery and verification | 2.9 | 27 | 22; 40; 99 |
+| All | 97 | 500 | 366; 536; 1,131 |
+
+| Machine time, % | Computing | Kernel, mostly sending | Disk | Stolen | Idle |
+|---|---:|---:|---:|---:|---:|
+| 240 workers, with their devices | 10 | 24 | 0 | 10 | 55 |
+| 7 seats | 22 | 26 | 3 | 11 | 38 |
+
+**Why the last were last.** 69% of the slowest 1% lost the most in moving their input, and a third had one of the largest tenth. 76% met a machine with over 15% steal, against 54% of all jobs. No single machine had over 6% of either phase.
+Of the slowest 2%, 42% came in the first second, when the attack begins and the connections have carried only small inputs, and 30% in a second with 1.2 times the mean rate. The other seconds' p99 was 230 to 370.
+
+### What stands in the way
+
+- **Bytes on one path.** A pair of machines carries 20 to 85 MB/s, so 5 MB take 60 to 250 ms a hop. Only splitting one input over several paths would shorten that.
+- **Five of five seats.** With two liars, the ack and the endorsements both wait for the slowest honest seat, which lost 40% of its time. A job that is shorter than a pass still waits for its ack.
+- **A round trip of offers,** 14 ms, precedes the forwarding.
