@@ -69,7 +69,7 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 | Test | What it lost |
 |---|---|
 | The simulator's load tests | `maxTail` is 8 times the fault-free p99 since direct certificates: 96 ms against 12. Late messages give 54 ms, and the other four attacks 12. The tail counts from 4 s after the onset instead of 2.5. Nothing bounds a slow worker's tail, or the latency and refusals of an owner beyond its share. |
-| `TestRelayedLongJobsFailNoJob` on one slot | It passes on its one seed, but jobs of 2 s fail on 7 of 10 seeds, as its authors measured. N15-4 names the case. |
+| `TestRelayedLongJobsFailNoJob` on one slot | Jobs of 2 s fail on 7 of 10 seeds. Once its own seed failed too, the case became an expected failure of N15-4, with its seed and load unchanged. That last step had no second reader. |
 | Growing floods, floods of one owner, a flood that starts after the honest load | They pass without relays, but take minutes of CPU, and stay deleted. |
 | `TestOpenWorkIsBounded...`, `TestEachDimensionIsBounded` | 13 s of the fleet's work instead of 4.5, and 34,000 jobs instead of 5,000. T4 was not fixed: its limit is gone. |
 | `TestDeclaredQueueDoesNotPostponeTheExtensionToAllOwners` | 16 and 23 s instead of 11. The 25 s deadline has less margin. |

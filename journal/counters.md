@@ -81,7 +81,7 @@ The path through a seat is slower under attack, since the log no longer sees del
 | ID | State |
 |---|---|
 | Z1, N22-4, N42-1, N48-1, N48-6 | Their tests pass. |
-| N15-4 | Passes without relays. Through relays, jobs of 10 s still fail in an overload, as on the old rules: workers suspend a long run for others' shares, and promote it only at 16 s. On workers of one slot, a job of 2 s failed in 7 of 10 seeds, although the seed of `TestRelayedLongJobsFailNoJob` passes. |
+| N15-4 | Passes without relays. Through relays, jobs of 10 s still fail in an overload, as on the old rules: workers suspend a long run for others' shares, and promote it only at 16 s. On workers of one slot, a job of 2 s fails in about 7 of 10 seeds, at 5 runs a job. Holding back a relay's hedge by the job's own reported waits left 6 of 10 failing, and was dropped. |
 | N15-5 | One job of 8 s in about 2,000 fails at 84% of five owners' slots. Two withholders leave time for one replacement, which must find a slot. |
 | N56-3 | Open. On workers of one slot a single run fills an owner's room. Two cases of stalled inputs that passed before now belong here. |
 | K8 | Passes for workers. It stays for a flood of seats that then slow down fourfold, whose queue is in consensus. |
