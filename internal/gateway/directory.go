@@ -169,7 +169,7 @@ func (b *inbox) listSettledFiles(root *os.Root) (settled []*inboxFile, failures 
 			failures = errors.Join(failures, err)
 		} else if info != nil {
 			file := previous[filePath]
-			if file == nil || !isSameVersion(file.info, info) {
+			if file == nil || file.path != filePath || !isSameVersion(file.info, info) { // A claim changes the path, and a new file may reuse its inode.
 				file = &inboxFile{path: filePath, info: info, unchangedSince: time.Now()}
 			}
 			if b.observed[filePath] = file; !file.isTruncated && time.Since(file.unchangedSince) >= b.config.Directory.SettleTime.Duration {

@@ -168,11 +168,15 @@ var scenarios = []scenario{
 		variants:  []string{"falsify_replies.full", "falsify_replies.held", "falsify_replies.has_input", "forward_blocks.forwarded"},
 	},
 	{
-		name:          "fallback",
-		usesSeats:     true,
-		behaviors:     []faults.Behavior{faults.ForgeOutput, faults.DelayOutput, faults.WithholdOutput, faults.SteerToSelf, faults.LieToDevice, faults.Censor},
-		variants:      []string{"censor.request"},
-		evidenceKinds: []record.EvidenceKind{record.EvidenceForgedVote},
+		name:      "fallback",
+		usesSeats: true,
+		behaviors: []faults.Behavior{faults.ForgeOutput, faults.DelayOutput, faults.WithholdOutput, faults.SteerToSelf, faults.LieToDevice, faults.Censor},
+		// A client leaves a seat at its first lie, and that seat then has no request to steer.
+		template:       faults.Fault{AtMs: 500},
+		earlyBehaviors: []faults.Behavior{faults.ForgeOutput, faults.DelayOutput, faults.WithholdOutput, faults.SteerToSelf},
+		earlyTemplate:  faults.Fault{DurationMs: new(500.0)},
+		variants:       []string{"censor.request"},
+		evidenceKinds:  []record.EvidenceKind{record.EvidenceForgedVote},
 	},
 	{
 		name: "one victim",
