@@ -87,3 +87,9 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 - **As strict:** the relay's tests of carriers and reply timeouts, the sender's model, the simulator's fallback, the connection limits, the planted bugs (none is removed, five are new, and all 18 on the job's path were caught at rules 45), the lab's attackers and hard cases, and the ledger's, records' and sandbox's tests.
   `TestReplayedAckRepaysNoCredit` now waits for the vote, keeps its limit, and fails if a replay repays credit.
 - **Dropped known issues:** Z1, N22-4, N42-1, N48-1, N48-6, N37-4 and N41-4 are assertions on the same workloads. N48-1's has lost its input reports. W1-clock's test now gives the relay a clock for each second, as the seats do.
+
+### Without a second reader
+
+- `TestRelayedLongJobsFailNoJob/one_slot` is an expected failure, N15-4.
+- `submit.txtar` compares no height or time for a direct certificate.
+- The byzantine `fallback` scenario starts its lies and its censoring at 500 ms, so that a device is steered in every run.
