@@ -19,8 +19,9 @@ test: js/node_modules $(PYTHON_ENVIRONMENT)
 	cd python && $(PYTHON_TOOLS)/pytest
 
 # Builds the simulator with each of several planted bugs, and requires its checkers to catch them.
+# It fills all cores and ignores the real clock, so under `make --jobs` it yields to the other targets.
 test-planted:
-	go test -timeout 30m ./internal/lab/simulator -run TestPlanted -planted
+	nice -n 19 go test -timeout 30m ./internal/lab/simulator -run TestPlanted -planted
 
 # Model-checks the commit rule, and requires each bug that the model can plant to fail. Needs Spin and gcc.
 test-model:
@@ -38,7 +39,7 @@ test-race: LARGE_TEST := TestLargePrivateChainDoesNotHaltTheEngines
 test-race: FAKE_TIME_ENGINE_TESTS := TestIdleRoundTakesOneSync|TestPrefetchesStayNearTheApplier
 test-race: FAKE_TIME_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(RACE_PACKAGES) | awk '/ .*(synctest|workertest)/ { print $$1 }')
 test-race:
-	go test -race -timeout 30m -cpu 1 -parallel 1 $(FAKE_TIME_PACKAGES)
+	scripts/test-race-batches $(FAKE_TIME_PACKAGES)
 	go test -race -timeout 30m -cpu 1 -parallel 1 -run '$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine
 	go test -race -timeout 30m -skip '$(LARGE_TEST)|$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine/... \
 		$(filter-out $(FAKE_TIME_PACKAGES),$(shell go list $(RACE_PACKAGES)))
