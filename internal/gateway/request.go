@@ -40,7 +40,8 @@ type jobRequest struct {
 	// parts divides the input into named ones. With a formBoundary, the input is a multipart form that states them.
 	parts        []outbox.Part
 	formBoundary string
-	// origin replaces an absent key. Requests with the same origin and content get the same key.
+	// origin is empty unless the source repeats its requests after a crash, in order. It replaces an absent key:
+	// requests with the same origin and content get the same key.
 	origin string
 }
 
@@ -173,7 +174,7 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequ
 		job.CaptureTime = time.Now()
 	}
 	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts}
-	if submission.Key == "" {
+	if submission.IsOrdered = request.origin != ""; submission.Key == "" {
 		digest := sha256.Sum256(append(submission.Fingerprint[:], request.origin...))
 		submission.Key = hex.EncodeToString(digest[:16])
 	}

@@ -3,6 +3,7 @@ package outbox
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/kaldmark-port/tallyport/client"
@@ -28,6 +29,8 @@ type device struct {
 	// queue holds the open jobs that the SDK does not have. Only the dispatcher removes one.
 	queue         []*Job
 	isDispatching bool
+	// unwrittenJobs holds the open jobs of Submission.IsOrdered whose entries lack their inputs, in the order of Accept.
+	unwrittenJobs []*Job
 	// dispatchError is the result of the dispatcher's last step. denied is closed while that is client.ErrUnauthorized.
 	dispatchError error
 	denied        chan struct{}
@@ -86,6 +89,19 @@ func (d *device) closeJob(job *Job) {
 	delete(d.jobs, job.key)
 	d.openCount--
 	d.outbox.counters.openCount.Add(-1)
+}
+
+// listUnwrittenPredecessors returns the jobs before job in unwrittenJobs, or none if it is not there.
+func (d *device) listUnwrittenPredecessors(job *Job) []*Job {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.unwrittenJobs[:max(slices.Index(d.unwrittenJobs, job), 0)])
+}
+
+func (d *device) removeUnwrittenJob(job *Job) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.unwrittenJobs = slices.DeleteFunc(d.unwrittenJobs, func(other *Job) bool { return other == job })
 }
 
 func (d *device) requeueJob(job *Job) {

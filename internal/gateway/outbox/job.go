@@ -61,7 +61,6 @@ func (j *Job) setInput(input *Input) {
 	defer j.mutex.Unlock()
 	j.input, j.receiveBytes = input.data, input.heldBytes
 	j.entry.inputDigest, j.entry.inputBytes, j.entry.inputIndex = input.Digest, uint32(input.ByteCount), input.fileIndex
-	j.entry.hasInput = input.fileIndex != 0 || j.entry.isInline()
 }
 
 // GetKey returns the name of the job's device, and its idempotency key.
@@ -105,35 +104,69 @@ func (j *Job) ExplainDelay() string {
 
 // Store makes the job survive a crash. After an error the job still runs, unless the process ends first.
 func (j *Job) Store() error {
-	o := j.device.outbox
+	// Concurrent calls write their files in parallel, and their entries in order.
+	if err := j.runUnlessStored(j.writeInputFile); err != nil {
+		return err
+	}
+	for _, earlier := range j.device.listUnwrittenPredecessors(j) {
+		if err := earlier.runUnlessStored(earlier.writeInput); err != nil {
+			return err
+		}
+	}
+	return j.runUnlessStored(func() error {
+		err := j.writeInput()
+		if err == nil {
+			err = j.device.outbox.store.sync()
+		}
+		j.isStored = err == nil
+		j.releaseStoredInput()
+		return err
+	})
+}
+
+// runUnlessStored calls write with storeMutex held, unless the store has synced the job or its result.
+func (j *Job) runUnlessStored(write func() error) error {
 	j.storeMutex.Lock()
 	defer j.storeMutex.Unlock()
 	if j.isStored || j.GetResult() != nil {
 		return nil
 	}
+	return write()
+}
+
+// writeInputFile does nothing if the input is inline or has a file. The caller holds storeMutex.
+func (j *Job) writeInputFile() error {
+	o := j.device.outbox
 	j.mutex.Lock()
-	input, needsFile := j.input, !j.entry.hasInput
+	input, needsFile := j.input, j.entry.inputIndex == 0 && !j.entry.isInline()
 	j.mutex.Unlock()
-	var fileIndex uint64
-	if needsFile {
-		fileIndex = o.lastIndex.Add(1)
-		if err := o.store.requireFreeBytes(reservedBytes + uint64(len(input))); err != nil {
-			return err
-		} else if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input)); err != nil {
-			return err
-		}
+	if !needsFile {
+		return nil
+	}
+	fileIndex := o.lastIndex.Add(1)
+	if err := o.store.requireFreeBytes(reservedBytes + uint64(len(input))); err != nil {
+		return err
+	} else if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input)); err != nil {
+		return err
 	}
 	j.mutex.Lock()
-	if needsFile {
-		j.entry.hasInput, j.entry.inputIndex = true, fileIndex
+	defer j.mutex.Unlock()
+	j.entry.inputIndex = fileIndex
+	return nil
+}
+
+// writeInput writes the entry with its input, without a sync. The caller holds storeMutex.
+func (j *Job) writeInput() error {
+	err := j.writeInputFile()
+	j.mutex.Lock()
+	if err == nil && !j.entry.hasInput {
+		j.entry.hasInput = true
+		err = j.writeEntry()
+		j.entry.hasInput = err == nil
 	}
-	err := j.writeEntry()
-	j.mutex.Unlock()
-	if err == nil {
-		err = o.store.sync()
+	if j.mutex.Unlock(); err == nil {
+		j.device.removeUnwrittenJob(j)
 	}
-	j.isStored = err == nil
-	j.releaseStoredInput()
 	return err
 }
 
@@ -149,7 +182,7 @@ func (j *Job) releaseStoredInput() {
 // writeEntry is called with mutex held, and with an inline input in memory.
 func (j *Job) writeEntry() error {
 	stored := j.entry
-	if stored.inputIndex == 0 && stored.isInline() {
+	if stored.hasInput && stored.inputIndex == 0 {
 		stored.inlineInput = j.input
 	}
 	return j.device.outbox.store.writeRecord(prefixEntry, j.index, &stored)
@@ -315,6 +348,7 @@ func (j *Job) storeResult(result *Result) error {
 	} else {
 		o.counters.failedCount.Add(1)
 	}
+	j.device.removeUnwrittenJob(j)
 	j.device.closeJob(j)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()

@@ -3,11 +3,12 @@
 // Invariants:
 //   - Before the SDK gets a job, the store has synced its key and the lowest sequence that it may get. Such a job is
 //     afterwards only resubmitted under explicit IDs, from that sequence upward, so it cannot run twice.
-//   - A caller may acknowledge a job once it has a Result, or Job.Store has returned. An input above maxInlineBytes
-//     reaches the disk only through Job.Store, or if the memory is full, so a job that ends while its device waits
-//     costs two small syncs.
-//   - A job that lost its input in a crash was never acknowledged. It is dormant until its key is submitted again.
-//   - A device's jobs go to the SDK in the order of Accept.
+//   - A caller may acknowledge a job once it has a Result, or Job.Store has returned. An entry gets its input only
+//     through Job.Store, so a job that ends while its device waits costs two small syncs.
+//   - A job that lost its input in a crash was never acknowledged, or its source has kept that. It is dormant until its
+//     key is submitted again.
+//   - A device's jobs go to the SDK in the order of Accept. Of those with Submission.IsOrdered, a crash leaves only
+//     the last ones dormant, so none overtakes another.
 package outbox
 
 import (
@@ -171,6 +172,8 @@ type Submission struct {
 	Job client.Job
 	// Parts is empty, or divides the whole input into named ones.
 	Parts []Part
+	// IsOrdered is for a source that submits its jobs again after a crash, in order.
+	IsOrdered bool
 }
 
 // Accept returns the job of the submission's key, which it starts unless that key has one. It takes over input. Unless
@@ -193,7 +196,9 @@ func (o *Outbox) Accept(submission Submission, input *Input) (*Job, error) {
 		if job == nil {
 			job = d.addJob(o.lastIndex.Add(1), newEntry(submission))
 		}
-		job.setInput(input)
+		if job.setInput(input); submission.IsOrdered {
+			d.unwrittenJobs = append(d.unwrittenJobs, job)
+		}
 		o.counters.acceptedCount.Add(1)
 		d.openJob(job)
 		d.startDispatcher()
