@@ -30,6 +30,8 @@ type witness struct {
 	pages chan statement
 	// failure is nil unless the seat's last stream has ended, and no later one has passed that point.
 	failure atomic.Pointer[streamFailure]
+	// streamHeight is that of the cursor in the open stream's last page, or 0.
+	streamHeight atomic.Uint64
 	// statement is what remains of the pages that were taken. Only the confirmer's goroutine uses it.
 	statement
 }
@@ -56,17 +58,18 @@ type confirmer struct {
 	blockedSince time.Time
 }
 
-// startConfirmation returns consecutive ranges from s.Start on.
-func (s *session) startConfirmation(ctx context.Context) <-chan confirmedRange {
+// startConfirmation returns consecutive ranges from s.Start on. All seats are witnesses at first.
+func (s *session) startConfirmation(ctx context.Context) (<-chan confirmedRange, *witnessSelector) {
 	c := &confirmer{session: s, arrived: make(chan struct{}, 1), cursor: s.Start, skipsPruned: s.SkipsPruned}
 	c.sharedCursor.Store(new(c.cursor))
 	for seat := range record.Owner(record.OwnerCount) {
 		c.witnesses[seat].pages = make(chan statement, maxQueuedPages)
-		s.goroutines.Go(func() { c.runWitness(ctx, seat) })
 	}
+	witnesses := &witnessSelector{confirmer: c}
+	witnesses.selectAllSeats(ctx)
 	ranges := make(chan confirmedRange, maxQueuedPages)
 	s.goroutines.Go(func() { c.runMerge(ctx, ranges) })
-	return ranges
+	return ranges, witnesses
 }
 
 func (c *confirmer) signalArrival() {
@@ -93,9 +96,13 @@ func (c *confirmer) runWitness(ctx context.Context, seat record.Owner) {
 			if start = page.next; w.failure.Load() != nil && !start.IsBefore(w.failure.Load().resume) {
 				w.failure.Store(nil)
 			}
+			w.streamHeight.Store(page.next.Height)
 			defer c.signalArrival()
 			return sendUnlessCanceled(ctx, w.pages, page)
 		})
+		if w.streamHeight.Store(0); ctx.Err() != nil {
+			return
+		}
 		w.failure.Store(newStreamFailure(c.manifest, seat, err))
 		c.signalArrival()
 		if delay = min(2*delay, maxRetryDelay); time.Since(startTime) > maxRetryDelay {

@@ -1,11 +1,11 @@
 // Package feed defines the feed of results, and follows it across seats that may lie. docs/feed.md is its manual.
 //
-// Every seat streams the positions of the matching outcomes, and one seat, the source, also streams their
-// certificates. Invariants:
+// The witnesses, which are all seats except during a backlog, stream the positions of the matching outcomes. One seat,
+// the source, streams their certificates. Invariants:
 //   - The cursor passes a position only if ConfirmationCount seats say the same about it: that it is no match, or
 //     that it is a match under one checkpoint. One of them is honest, and all positions are final.
 //   - A result is passed on only with a valid certificate for a confirmed position, in the order of those positions.
-//   - Confirmation waits for no particular seat, and a source that stays behind it is replaced.
+//   - Confirmation waits for particular seats for at most maxConfirmationDelay, and a source that stays behind it is replaced.
 //   - Every queue is bounded, so a slow consumer blocks only its own streams.
 package feed
 
@@ -117,14 +117,10 @@ func (f *follower) runSession(ctx context.Context, consume func(Batch) bool) err
 		case <-ctx.Done():
 		}
 	})
-	ranges, proofs := s.startConfirmation(ctx), proofReader{session: s}
+	ranges, witnesses := s.startConfirmation(ctx)
+	proofs := proofReader{session: s}
 	for {
-		var confirmed confirmedRange
-		select {
-		case confirmed = <-ranges:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+		confirmed := witnesses.receiveRange(ctx, ranges)
 		if confirmed.err != nil {
 			return confirmed.err
 		}
@@ -138,6 +134,8 @@ func (f *follower) runSession(ctx context.Context, consume func(Batch) bool) err
 		}
 		if len(ranges) == 0 {
 			f.sources.recordCatchUp()
+		} else if len(ranges) == cap(ranges) && len(certificates) == MaxPageResults {
+			witnesses.reduceWitnesses(proofs.source.seat)
 		}
 		f.Start, f.SkipsPruned = confirmed.next, f.SkipsPruned && len(certificates) == 0
 		if !consume(Batch{certificates, confirmed.next}) {
