@@ -44,7 +44,7 @@ func (w *worker) performRelayEffectsLocked() {
 			}
 			channel := effect.Link.(*upload.Channel)
 			if answers[channel] = append(answers[channel], effect.Answer); effect.Answer.Kind == deviceprotocol.AnswerOutcome {
-				w.recorder.Record(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
+				w.recorder.RecordValue(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered, len(effect.Answer.Certificate.Endorsements))
 			}
 		case relay.SendToPeer:
 			if effect.Message.Kind == relayprotocol.PeerOffer {

@@ -21,7 +21,7 @@ const EXTENSION_CAUSES = {
   seat_silent: "a replica's seat is silent",
   overdue: "a run is late",
   suspect: "jobs began to avoid a replica's owner",
-  shadow: "a trial run of an avoided owner, which the job does not wait for",
+  shadow: "a shadow run on an avoided owner, which the job does not wait for",
   all_owners: "the job is long overdue",
 };
 
@@ -142,7 +142,9 @@ function describeWait({ events, wait_ms, estimated }) {
     reachedMs = endMs;
   }
   const start = events[0].kind === "capture" ? "the capture time on the device's clock" : "the first known step, since the device's clock is ahead or unset";
-  const end = events.some((event) => event.kind === "delivered") ? "the outcome's delivery" : "the outcome, whose delivery this seat did not see";
+  const delivery = events.find((event) => event.kind === "delivered");
+  const proof = delivery?.detail === "direct" ? "a direct certificate" : "the outcome";
+  const end = delivery ? `the delivery of ${proof}` : "the outcome, whose delivery this seat did not see";
   const summary = createElement("p", "The device waited ", createElement("b.wait", `${formatNumber(wait_ms)} ms`), `, from ${start} to ${end}.`);
   if (estimated) summary.append(" This seat was behind, or the job is old, so records have their checkpoints' times, which are a few rounds early.");
   return [summary, bar, legend];
@@ -178,8 +180,8 @@ function createEventItem({ kind, height, offset_ms, detail, workers = [], causes
   return createElement("li", time, description);
 }
 
-/** @param {string} detail a status, an extension's reason, or a vote's relation to the outcome */
+/** @param {string} detail a status, an extension's reason, a vote's relation to the outcome, or the kind of a certificate */
 function createDetailBadge(detail) {
-  if (detail === "certified" || detail === "agrees") return createBadge("good", detail);
+  if (detail === "certified" || detail === "agrees" || detail === "direct") return createBadge("good", detail);
   return createBadge(detail === "rejected" || detail in EXTENSION_CAUSES ? "warning" : "bad", detail);
 }
