@@ -19,7 +19,8 @@ func comparePositions(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }
 
 // findExtensionCauses returns, for each extension of job, the earlier replicas that gave rise to it. A record names only
 // the replacement, so they are inferred from the votes. A list has all candidates if the votes do not single one out.
-func findExtensionCauses(job *ledger.Job, votes []loggedVote) (causes [][]record.WorkerID) {
+// relayVoters lists the owners whose votes reached the job's relay, in that order, or is empty if that is unknown.
+func findExtensionCauses(job *ledger.Job, votes []loggedVote, relayVoters []record.Owner) (causes [][]record.WorkerID) {
 	var replicas []record.WorkerID
 	addReplicas := func(endpoints []record.Endpoint) {
 		for _, endpoint := range endpoints {
@@ -36,7 +37,7 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote) (causes [][]record
 		case record.ReasonMismatch:
 			found = listDissenters(job, votes, position)
 		case record.ReasonOverdue, record.ReasonAllOwners:
-			found = listLateReplicas(job, extension.Inclusion, replicas, votes)
+			found = dropEarlyVoters(listLateReplicas(job, extension.Inclusion, replicas, votes), relayVoters, len(extension.Record.Replicas))
 		default:
 			found = listLostReplicas(replicas, votes, position, len(extension.Record.Replicas))
 		}
@@ -90,6 +91,14 @@ func listLateReplicas(job *ledger.Job, extension record.Inclusion, replicas []re
 		return silent
 	}
 	return failed
+}
+
+// dropEarlyVoters shortens late to at least count replicas. A relay's hedge can enter the log before the votes that it already had.
+func dropEarlyVoters(late []record.WorkerID, relayVoters []record.Owner, count int) []record.WorkerID {
+	for index := 0; index < len(relayVoters) && len(late) > max(count, 1); index++ {
+		late = slices.DeleteFunc(late, func(worker record.WorkerID) bool { return worker.Owner == relayVoters[index] })
+	}
+	return late
 }
 
 // listLostReplicas returns the count silent replicas that voted last or never, and any that tie. The others were still running.

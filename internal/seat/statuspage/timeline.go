@@ -133,7 +133,11 @@ func (p *Page) addRecords(ctx context.Context, result *timeline, job *ledger.Job
 	}
 	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assigned.Epoch, assignment.EntrySeat), Workers: p.formatReplicas(assigned.Epoch, assignment.Replicas)})
 	votes, isComplete := p.findVotes(ctx, job)
-	for index, causes := range findExtensionCauses(job, votes) {
+	var relayVoters []record.Owner
+	for _, worker := range result.OwnWorkers {
+		relayVoters = append(relayVoters, worker.voters...)
+	}
+	for index, causes := range findExtensionCauses(job, votes, relayVoters) {
 		extension := &job.Extensions[index]
 		addEvent(extension.Inclusion, event{
 			Kind: "extension", Detail: extension.Record.Reason.String(), Causes: p.describeCauses(job, extension, causes),

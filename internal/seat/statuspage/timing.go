@@ -21,6 +21,8 @@ type workerTiming struct {
 	Timing *timing `json:"timing"`
 
 	events []event
+	// voters has the owner of each vote that the worker received as the job's relay.
+	voters []record.Owner
 }
 
 // timing divides a worker's time in one job. A stage that the task did not finish lasts until the task's end.
@@ -92,6 +94,11 @@ func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job, requestDigest 
 			steps := p.config.FetchEvents(ctx, endpoint, requestDigest)
 			timings[index].Timing, timings[index].events = computeTiming(steps), convertSteps(timings[index].Worker, steps)
 			timings[index].events = append(timings[index].events, p.convertRelaySteps(timings[index].Worker, job.Ack.Checkpoint.Checkpoint.Epoch, steps)...)
+			for _, step := range steps {
+				if step.Kind == jobtrace.VoteReceived {
+					timings[index].voters = append(timings[index].voters, record.Owner(step.Value))
+				}
+			}
 		})
 	}
 	queries.Wait()

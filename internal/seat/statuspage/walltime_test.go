@@ -104,15 +104,18 @@ func TestExtensionCauses(t *testing.T) {
 		voteHeights map[record.Owner]uint64
 		expected    string
 		costMs      uint32
+		relayVoters []record.Owner
 	}{
-		"decline before any vote":    {[]record.ExtensionReason{declined}, map[record.Owner]uint64{1: 11, 3: 12, 4: 13}, "[[2]]", 0},
-		"late run that still votes":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 5, 2: 11, 3: 6}, "[[2]]", 0},
-		"replaced before it is due":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[2]]", 50},
-		"a late input":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[1 2 3]]", 5},
-		"all are late":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 12}, "[[1 2 3]]", 0},
-		"the replacement is late":    {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 3: 6, 5: 21}, "[[2] [4]]", 0},
-		"two declines in some order": {[]record.ExtensionReason{declined, declined}, map[record.Owner]uint64{1: 21, 4: 21, 5: 22}, "[[2 3] [2 3]]", 0},
-		"nobody waits for a shadow":  {[]record.ExtensionReason{shadow, overdue}, map[record.Owner]uint64{1: 15, 3: 16}, "[[] [2]]", 0},
+		"decline before any vote":    {[]record.ExtensionReason{declined}, map[record.Owner]uint64{1: 11, 3: 12, 4: 13}, "[[2]]", 0, nil},
+		"late run that still votes":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 5, 2: 11, 3: 6}, "[[2]]", 0, nil},
+		"replaced before it is due":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[2]]", 50, nil},
+		"a late input":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 51, 3: 51, 4: 60}, "[[1 2 3]]", 5, nil},
+		"all are late":               {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 12}, "[[1 2 3]]", 0, nil},
+		"a relay held two votes":     {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 3: 11, 4: 11}, "[[2]]", 5, []record.Owner{3, 1, 4}},
+		"a relay got the late vote":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 11}, "[[1]]", 5, []record.Owner{3, 2, 1}},
+		"the replacement is late":    {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 3: 6, 5: 21}, "[[2] [4]]", 0, nil},
+		"two declines in some order": {[]record.ExtensionReason{declined, declined}, map[record.Owner]uint64{1: 21, 4: 21, 5: 22}, "[[2 3] [2 3]]", 0, nil},
+		"nobody waits for a shadow":  {[]record.ExtensionReason{shadow, overdue}, map[record.Owner]uint64{1: 15, 3: 16}, "[[] [2]]", 0, nil},
 	} {
 		job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Request: record.Request{CostMs: test.costMs}, Replicas: listEndpoints(1, 2, 3)}, Inclusion: newInclusion(0)}}
 		job.Certificate = new(record.Certificate)
@@ -126,7 +129,7 @@ func TestExtensionCauses(t *testing.T) {
 			votes = append(votes, loggedVote{Vote: record.Vote{Worker: record.WorkerID{Owner: owner}}, inclusion: newInclusion(height)})
 		}
 		var actual [][]int
-		for _, causes := range findExtensionCauses(job, votes) {
+		for _, causes := range findExtensionCauses(job, votes, test.relayVoters) {
 			owners := []int{}
 			for _, worker := range causes {
 				owners = append(owners, int(worker.Owner))
