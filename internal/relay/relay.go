@@ -136,6 +136,12 @@ func (r *Relay) GetStats() Stats { return r.stats }
 // HasJob reports whether the job with requestDigest is open.
 func (r *Relay) HasJob(requestDigest record.Digest) bool { return r.findOpenJob(requestDigest) != nil }
 
+// HasUnsentJob reports whether the job with requestDigest is open, and no seat has got it from this relay.
+func (r *Relay) HasUnsentJob(requestDigest record.Digest) bool {
+	j := r.findOpenJob(requestDigest)
+	return j != nil && !j.isSent
+}
+
 func (r *Relay) findOpenJob(requestDigest record.Digest) *job {
 	if j := r.byDigest[requestDigest]; j != nil && !j.hasEnded {
 		return j

@@ -144,7 +144,7 @@ func (w *worker) applyUpdate(conn *transport.Conn, update *seatlink.Update) (off
 	}
 	for _, requestDigest := range update.Ended {
 		if t := w.tasks[requestDigest]; t != nil {
-			w.endTaskLocked(t)
+			w.endListedTaskLocked(t)
 		}
 	}
 	w.hasConnected = true
@@ -159,7 +159,7 @@ func (w *worker) endUnlistedTasksLocked(listed []seatlink.Task) {
 	}
 	for requestDigest, t := range w.tasks {
 		if !open[requestDigest] && t.isListed {
-			w.endTaskLocked(t)
+			w.endListedTaskLocked(t)
 		}
 	}
 }

@@ -152,6 +152,19 @@ func (w *worker) dropRunLocked(t *task) {
 	}
 }
 
+// endListedTaskLocked follows the own seat's end of t. A device that lacks its ack may be submitting the job here again. The relay
+// asks the log only once it has the input, so the task then stays without its run.
+func (w *worker) endListedTaskLocked(t *task) {
+	if !w.relay.HasUnsentJob(t.RequestDigest) {
+		w.endTaskLocked(t)
+		return
+	}
+	t.isListed = false
+	t.pull.stop()
+	w.replica.HandleEnd(w.getRelayTime(), t.RequestDigest)
+	w.dropRunLocked(t)
+}
+
 // reviewUnlistedTaskLocked ends a task for which neither the own seat, the relay nor the replica has a use.
 func (w *worker) reviewUnlistedTaskLocked(t *task) {
 	if t.isListed || w.getRelayTime() < t.keptUntil || w.relay.HasJob(t.RequestDigest) || w.replica.HasRun(t.RequestDigest) {

@@ -66,7 +66,7 @@ func (j *job) newSubmission(tag uint32, relay *member) []byte {
 }
 
 // submitPaused sends j to relay with about a third of its input, and waits until replicas have a part of that.
-func (d *device) submitPaused(t *testing.T, j *job, relay *member, replicas ...*member) {
+func (d *device) submitPaused(t *testing.T, j *job, relay *member, replicas ...*member) *upload.DeviceChannel {
 	channel := d.dialChannel(t, relay)
 	channel.AddMessage(j.newSubmission(1, relay))
 	channel.AddInput(1, j.RequestDigest, j.input, false)
@@ -79,6 +79,7 @@ func (d *device) submitPaused(t *testing.T, j *job, relay *member, replicas ...*
 	for _, m := range replicas {
 		workertest.WaitUntil(t, "the replica has a part", func() bool { return m.GetStats().InputBytesReceived > 0 })
 	}
+	return channel
 }
 
 // listAt makes each seat list the task that its worker has from the relay.
