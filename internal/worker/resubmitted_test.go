@@ -30,8 +30,10 @@ func TestUploadToARelayOutlastsTheEndOfItsListedTask(t *testing.T) {
 				device.Resume()
 
 				var event upload.ChannelEvent
-				for err := error(nil); !event.IsFinal; require.NoError(t, err) {
+				for !event.IsFinal {
+					var err error
 					event, err = channel.Receive()
+					require.NoError(t, err)
 				}
 				require.NoError(t, event.Err)
 				time.Sleep(time.Minute)
