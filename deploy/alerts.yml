@@ -122,6 +122,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the runs on {{ $labels.instance }} fail."
+      - alert: TallyportWorkerRefusing
+        expr: rate(tallyport_worker_refusals_total[5m]) / rate(tallyport_worker_relayed_jobs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} gives {{ $value | humanize }} refusals for each request that it takes."
       - alert: TallyportWorkerInputMemoryFull
         expr: avg_over_time(tallyport_worker_input_memory_bytes[5m]) / tallyport_worker_input_memory_limit_bytes > 0.8
         for: 10m

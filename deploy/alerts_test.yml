@@ -75,6 +75,8 @@ tests:
       - {series: 'tallyport_worker_ready', values: 1x100 0 0 1x17}
       - {series: 'tallyport_worker_runs_started_total', values: 0+1000x100 0+1000x19}
       - {series: 'tallyport_worker_runs_failed_total', values: 0+5x100 0+5x19}
+      - {series: 'tallyport_worker_relayed_jobs_total', values: 0+1000x120}
+      - {series: 'tallyport_worker_refusals_total', values: 0x100 900x19}
       - {series: 'tallyport_worker_input_memory_bytes', values: 300x100 1000x4 300x14}
       - {series: 'tallyport_worker_input_memory_limit_bytes', values: 1000x120}
       - {series: 'tallyport_worker_kept_inputs_write_errors_total', values: 7x100 0x19}
@@ -92,20 +94,22 @@ tests:
     promql_expr_test:
       - {eval_time: 2h, expr: 'count_over_time(ALERTS{alertstate="firing"}[50m])', exp_samples: []}
 
-  - name: each of the 5 alerts for workers fires on its condition
+  - name: each of the 6 alerts for workers fires on its condition
     interval: 1m
     input_series:
       - {series: 'up{job="tallyport-worker"}', values: 0x30}
       - {series: 'tallyport_worker_ready', values: 0x30}
       - {series: 'tallyport_worker_runs_started_total', values: 0+1000x30}
       - {series: 'tallyport_worker_runs_failed_total', values: 0+20x30}
+      - {series: 'tallyport_worker_relayed_jobs_total', values: 0+1000x30}
+      - {series: 'tallyport_worker_refusals_total', values: 0+60x30}
       - {series: 'tallyport_worker_input_memory_bytes', values: 900x30}
       - {series: 'tallyport_worker_input_memory_limit_bytes', values: 1000x30}
       - {series: 'tallyport_worker_kept_inputs_write_errors_total{instance="a"}', values: 0x25 1x4}
       - {series: 'tallyport_worker_kept_inputs_queue_full_total{instance="b"}', values: 0x25 1x4}
       - {series: 'tallyport_worker_kept_inputs_evicted_bytes_total{instance="c"}', values: 0x25 1x4}
     promql_expr_test:
-      - {eval_time: 30m, expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', exp_samples: [{labels: '{}', value: 5}]}
+      - {eval_time: 30m, expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', exp_samples: [{labels: '{}', value: 6}]}
       - {eval_time: 30m, expr: 'count(ALERTS{alertname="TallyportWorkerLosingKeptInputs"})', exp_samples: [{labels: '{}', value: 3}]}
 
   - name: each of the 8 alerts for gateways fires on its condition

@@ -27,6 +27,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/revocation"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -234,7 +235,11 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Recorder:         s.recorder,
 	})
 	s.carrier = carrier.New(carrier.Config{
-		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Queue: s.mempool.QueueRelayed, Endorser: s.endorser,
+		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Endorser: s.endorser,
+		Queue: func(relayOwner record.Owner, batches []payload.RelayBatch, votes []payload.Vote) {
+			s.ackTimer.SampleCarried(batches)
+			s.mempool.QueueRelayed(relayOwner, batches, votes)
+		},
 		Placement: convertPlacement(s.config.Placement), RequestProposals: s.intake.RequestProposals,
 		OpenFollower: func(ctx context.Context, send func([]byte) error, abort func()) carrier.Follower {
 			return s.deviceAPI.OpenFollower(ctx, send, abort)
@@ -261,7 +266,7 @@ func newPolicy(settings config.Placement, logger *slog.Logger) (placement.Policy
 func (s *seat) publishStep(step executor.Step) {
 	s.deviceAPI.Publish(step.Entry)
 	s.intake.Window.MarkFinal(step.Entry.Checkpoint.Height)
-	s.ackTimer.MarkFinal(step.Entry.Checkpoint.Height)
+	s.ackTimer.MarkFinal(step.Entry)
 	s.evidence.ReportContradictions(step.Result.Contradictions)
 	s.statusPage.NotifyEntry(step.Entry)
 	s.disagreements.ObserveEntry(s.config.Manifest.ID(), step.Entry, step.Result.LargeOutputDigests)

@@ -51,7 +51,7 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(counter, "runs_completed_total", "Kernel runs that gave an output.", float64(stats.RunsCompleted))
 	add(counter, "runs_canceled_total", "Kernel runs stopped because the log no longer needed them.", float64(stats.RunsCanceled))
 	add(counter, "runs_failed_total", "Kernel runs that gave an error or a panic.", float64(stats.RunsFailed))
-	add(counter, "suspensions_total", "Times that a background run gave its slot to another run.", float64(stats.Suspensions))
+	add(counter, "suspensions_total", "Times that a run gave its slot to another run.", float64(stats.Suspensions))
 	add(counter, "relayed_jobs_total", "Requests that this worker took from devices as their relay.", float64(stats.RelayedJobs))
 	add(counter, "chain_failures_total", "Replicas that this relay fed itself after a forwarder failed.", float64(stats.Relay.Bypasses))
 	add(counter, "hedges_total", "Runs that this relay added for late ones.", float64(stats.Relay.Hedges))

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
+	"github.com/kaldmark-port/tallyport/internal/histogram"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -125,10 +127,10 @@ func TestAckTimerWaitsForFinality(t *testing.T) {
 		timer.AddLogged(2, []time.Time{start})
 		time.Sleep(time.Second)
 		requireLatency(0, 0)
-		timer.MarkFinal(1)
+		timer.MarkFinal(newEntry(1))
 		requireLatency(2, 2)
 		time.Sleep(time.Second)
-		timer.MarkFinal(3)
+		timer.MarkFinal(newEntry(3))
 		requireLatency(3, 4)
 		timer.AddLogged(3, []time.Time{start})
 		requireLatency(4, 6)
@@ -147,7 +149,7 @@ func BenchmarkAckTimer(b *testing.B) {
 			receivedTimes = append(receivedTimes, start)
 		}
 		timer.AddLogged(height, receivedTimes)
-		timer.MarkFinal(height)
+		timer.MarkFinal(newEntry(height))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*jobsPerHeight), "ns/job")
 }
@@ -158,4 +160,30 @@ func BenchmarkScrape(b *testing.B) {
 		_, err := registry.Gather()
 		require.NoError(b, err)
 	}
+}
+
+func newEntry(height uint64, records ...record.Record) *record.LedgerEntry {
+	return &record.LedgerEntry{SignedCheckpoint: record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: height}}, Records: records}
+}
+
+func TestAckTimerSamplesRelayedRequestsAndDropsSkippedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timer AckTimer
+		carryRequest := func(sequence uint64) *record.Assignment {
+			request := record.Request{JobID: record.JobID{Sequence: sequence}}
+			batch := payload.RelayBatch{Submissions: make([]payload.Submission, 1)}
+			batch.Submissions[0].Request = request
+			timer.SampleCarried([]payload.RelayBatch{batch})
+			return &record.Assignment{Request: request}
+		}
+		skipped := carryRequest(1)
+		time.Sleep(2 * maxCarriedAge)
+		sampled, omitted := carryRequest(2), carryRequest(3)
+		time.Sleep(40 * time.Millisecond)
+		timer.MarkFinal(newEntry(1, skipped, sampled, omitted))
+		var expected histogram.Histogram
+		expected.Observe(40 * time.Millisecond)
+		require.Equal(t, expected, timer.GetLatency())
+		require.Empty(t, timer.carried)
+	})
 }

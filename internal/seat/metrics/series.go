@@ -93,12 +93,12 @@ func collectKernelAgreements(out output, kernels []*devicev1.KernelAgreement) {
 
 func collectDevices(out output, snapshot *Snapshot) {
 	verdicts, api := &snapshot.Intake.Verdicts, &snapshot.DeviceAPI
-	out.addCounters("requests_total", "Requests that entered at this seat, by verdict. A new one counts as pending once it is acked.", "verdict", map[string]uint64{
+	out.addCounters("requests_total", "Requests that devices submitted at this seat, without a relay, by verdict. A new one counts as pending once it is acked.", "verdict", map[string]uint64{
 		"pending": verdicts[intake.Pending], "logged": verdicts[intake.Logged], "refused": verdicts[intake.Refused],
 		"gap": verdicts[intake.Gap], "wrong_previous": verdicts[intake.WrongPrevious], "unauthorized": verdicts[intake.Unauthorized],
 	})
 	out.addCounter("expired_requests_total", "Requests refused because the log did not confirm them in time.", snapshot.Intake.Expired)
-	out.addHistogram("ack_latency_seconds", "Time from a request's admission at this seat to its final checkpoint.", &snapshot.AckLatency)
+	out.addHistogram("ack_latency_seconds", "Time from a request's admission at this seat to its final checkpoint. Those of relays are sampled.", &snapshot.AckLatency)
 	out.addCounter("policy_errors_total", "Batches that the scheduler placed because the policy failed.", snapshot.Intake.PolicyErrors)
 	out.addCounter("policy_fallback_jobs_total", "Jobs that the built-in policy placed instead of the external one.", snapshot.FallbackJobCount)
 	out.addGauge("device_streams", "Open device streams.", float64(api.OpenStreams))
