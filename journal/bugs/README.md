@@ -61,6 +61,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | SP1 | [Without a relay, the counters miss the former limits under attack](../changed-tests.md#expected-failures) | open |
 | SP2 | [The SDK's fallback keeps using a bad own seat](../changed-tests.md#expected-failures) | open |
 | SP3 | [A small fleet's first window refuses owners within their shares](../changed-tests.md#expected-failures) | open |
+| PC3 | [Equal MQTT messages under one packet ID are one job](pc3-reused-packet-id.md) | open |
 | DC1 | [Two liars and one wiped seat keep a hedged direct job open](../changed-tests.md#expected-failures) | open |
 | T8 | [Some tests were likely to fail now and then](t8-flaky-tests.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](y1-resend-on-new-connection.md) | partly fixed |
@@ -400,6 +401,8 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N56-1 | [Beside another process's upload, `submit --job-id` can fail a stopped process's job](n56-1-reader-beside-an-upload.md) | fixed |
 | N56-2 | [A plain `submit` can log a stopped process's later job as it exits](n56-2-exit-logs-a-later-job.md) | fixed |
 | N57-1 | [An input was lost if its relay crashed while its own run outlived the job](n57-1-relay-crashes-after-the-outcome.md) | fixed |
+| PC1 | [A gateway's crash reordered a device's files and messages](pc1-gateway-crash-reorders-jobs.md) | fixed |
+| PC2 | [A device stalled for minutes after its relay died before an ack](pc2-ended-task-cuts-an-upload.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](o4-rotation-drops-votes.md) | fixed |
