@@ -162,6 +162,11 @@ func (r *Relay) completeBinding(j *job) {
 	}
 }
 
+// isOverloaded reports whether three owners' full queues have lately got a job refused.
+func (r *Relay) isOverloaded() bool {
+	return r.binder.fullUntil != 0 && r.now < r.binder.fullUntil+maxQueueWait
+}
+
 func countTrue(conditions []bool) (count int) {
 	for _, condition := range conditions {
 		if condition {
@@ -225,8 +230,8 @@ func (r *Relay) sendOffer(j *job, offered *run, replicas []record.WorkerID) {
 	r.emit(SendToPeer{offered.Endpoint, relayprotocol.PeerMessage{
 		Kind: relayprotocol.PeerOffer, RequestDigest: j.RequestDigest, Request: &j.Request, Replicas: replicas, MayQueue: offered.mayQueue,
 	}})
-	// A small input shares the offer's write, and its run starts a round trip sooner.
-	if !isStreamed(&j.Request) && j.inputAt != 0 && !offered.hasInputWithOffer && !offered.isAccepted && !r.isOwn(offered) {
+	// A small input shares the offer's write, and its run starts a round trip sooner. In an overload most such runs would be released.
+	if !isStreamed(&j.Request) && j.inputAt != 0 && !offered.hasInputWithOffer && !offered.isAccepted && !r.isOwn(offered) && !r.isOverloaded() {
 		offered.hasInputWithOffer = true
 		r.emit(Feed{RequestDigest: j.RequestDigest, Replica: offered.Endpoint})
 	}

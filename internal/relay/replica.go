@@ -15,6 +15,8 @@ import (
 const (
 	// maxQueueWait is the longest wait for a slot with which a worker accepts a run. Beyond it, overload becomes a refusal.
 	maxQueueWait = time.Second
+	// A new run may make others wait for up to maxBacklog less its own cost, or minBacklog. A guaranteed one may make them wait twice as long.
+	maxBacklog, minBacklog = 3 * time.Second, 500 * time.Millisecond
 	// seatLagTimeout is how long a replica waits for its seat to list a run before it asks the relay for the proof, if credit is short.
 	seatLagTimeout = 250 * time.Millisecond
 	// voteFallbackDelay is how long the relay has to end a job before a replica gives the vote to its own seat.
@@ -30,6 +32,8 @@ type Slots interface {
 	// EstimateWait returns the runs that one of owner could not preempt, and how long it would wait behind pendingCount further
 	// ones of pendingCost in all. The wait is 0 for a free slot. isFirst is whether no run of owner would wait before it.
 	EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool)
+	// ExceedsBacklog reports whether some run of lowestClass or above would wait longer than limit for a slot, after one of cost and the pending ones are added.
+	ExceedsBacklog(now time.Duration, lowestClass priority.Class, cost time.Duration, pendingCount int, pendingCost, limit time.Duration) bool
 }
 
 // Replica is not safe for concurrent use. Its methods take the time of Relay's.
@@ -118,7 +122,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	case known != nil:
 	case wait > 0 && !offer.MayQueue:
 		reply.Verdict = relayprotocol.Busy
-	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount:
+	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount || p.isOvercommitted(now, offer.Request):
 		reply.Verdict = relayprotocol.Full
 	case isLinkFull:
 		reply.Verdict = relayprotocol.LinkFull
@@ -140,6 +144,26 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	if p.emit(SendToPeer{*sender, reply}); known.vote != nil {
 		p.sendVote(now, known)
 	}
+}
+
+// isOvercommitted reports whether a run of request could make an accepted one miss its deadline, even if it would itself start at once.
+// A short run ignores the classes that it preempts, so no other owner's flood gets it refused.
+func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bool {
+	directory, cost := &p.relay.Directory, getCost(request)
+	class, limit := directory.GetPriority(request.JobID.Device.Owner).Class, max(maxBacklog-cost, minBacklog)
+	if class == priority.Guaranteed {
+		limit *= 2
+	}
+	if cost >= maxBacklog {
+		class = max(class, priority.BestEffort)
+	}
+	var total ownerRuns
+	for owner, counts := range p.owners {
+		if directory.GetPriority(record.Owner(owner)).Class <= class {
+			total.pendingCount, total.pendingCost = total.pendingCount+counts.pendingCount, total.pendingCost+counts.pendingCost
+		}
+	}
+	return p.slots.ExceedsBacklog(now, class, cost, total.pendingCount, total.pendingCost, limit)
 }
 
 // hasCredit is false for a penalized owner, most of whose requests the log may refuse.

@@ -226,3 +226,17 @@ func TestPenalizedOwnerHasNoCredit(t *testing.T) {
 	r.relay.Directory.view.Priorities[1].Class = priority.Penalized
 	require.Equal(t, relayprotocol.Held, r.sendOffer(r.newOffer(1, 1, true)))
 }
+
+func TestLongRunDoesNotSuspendAnotherForLong(t *testing.T) {
+	r := newReplicaTest(t, 2)
+	for index := range byte(2) {
+		r.queue.Push(slots.Entry[record.Digest]{Run: record.Digest{index}, Owner: 2, Class: priority.BestEffort, Cost: 10 * time.Second})
+	}
+	r.queue.Schedule(r.now, func(record.Digest) {}, func(record.Digest) {})
+	require.Equal(t, relayprotocol.Full, r.sendOffer(r.newOffer(1, 10_000, true)))
+	short := r.newOffer(1, 2000, false)
+	require.Equal(t, relayprotocol.Accepted, r.sendOffer(short))
+	r.HandleEnd(r.now, short.RequestDigest)
+	r.now += 10*time.Second - 2*minBacklog
+	require.Equal(t, relayprotocol.Accepted, r.sendOffer(r.newOffer(1, 10_000, false)))
+}

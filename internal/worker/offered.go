@@ -114,7 +114,7 @@ func (w *worker) openOfferedTaskLocked(request *record.Request, requestDigest re
 	if t == nil {
 		granted := w.relay.Directory.GetPriority(offeringRelay.Worker.Owner)
 		t = w.addTaskLocked(requestDigest, 0)
-		t.Task, t.inherited = seatlink.Task{Request: request, RequestDigest: requestDigest, Class: w.slots.LimitClass(offeringRelay.Worker.Owner, granted.Class), Share: granted.Share}, false
+		t.Task, t.inherited = seatlink.Task{Request: request, RequestDigest: requestDigest, Class: granted.Class, Share: granted.Share}, false
 	}
 	t.Relay, t.offeringRelay = offeringRelay, offeringRelay
 	return t

@@ -140,9 +140,6 @@ func (w *worker) listTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	if inSnapshot {
 		t.causeReported = false
 	}
-	if t.offeringRelay != nil {
-		message.Class = max(message.Class, t.Class) // The worker has accepted it behind its owner's other runs.
-	}
 	// The run may have started before its assignment, or before its owner lost its guarantee.
 	if t.Class != message.Class && (message.Assigned || message.Class == priority.Penalized) {
 		w.slots.SetClass(t, message.Class)

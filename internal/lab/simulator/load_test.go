@@ -145,10 +145,10 @@ func TestSlowSeatOrWorkerMakesNobodySuspectThroughRelays(t *testing.T) {
 func TestRelayedLongJobsFailNoJob(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]loadRun{
-		"one slot":   {slotCount: 1, knownBugID: "N15-4", costMs: 2000, duration: 30 * time.Second, getLoad: scaleTraffic(4)},
+		"one slot":   {slotCount: 1, costMs: 2000, duration: 30 * time.Second, getLoad: scaleTraffic(4)},
 		"four slots": {slotCount: 4, costMs: 4000, duration: 30 * time.Second, getLoad: scaleTraffic(4)},
 		"withhold":   {slotCount: 5, costMs: 8000, duration: 40 * time.Second, getLoad: scaleTraffic(0.6), lies: map[lie]float64{lieWithheldRuns: 1}},
-		"longest":    {slotCount: 5, knownBugID: "N15-4", costMs: 10_000, duration: 30 * time.Second, getLoad: scaleTraffic(4)},
+		"longest":    {slotCount: 5, costMs: 10_000, duration: 30 * time.Second, getLoad: scaleTraffic(4)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/manifest"
@@ -50,8 +49,6 @@ type loadRun struct {
 	liesFrom time.Duration
 	// addFaults may schedule faults.
 	addFaults func(*simulation)
-	// knownBugID, if not empty, makes a violation the expected result.
-	knownBugID string
 }
 
 // scaleTraffic returns a loadRun.getLoad that divides load by portTraffic.
@@ -91,15 +88,7 @@ func (l loadRun) run(t *testing.T) *loadReport {
 			r.observeLog()
 		}
 	})
-	var violation error
-	if len(result.Violations) > 0 {
-		violation = fmt.Errorf("%v", result.Violations)
-	}
-	if l.knownBugID != "" {
-		knownbug.ExpectFailure(t, l.knownBugID, violation)
-	} else {
-		require.NoError(t, violation)
-	}
+	require.Empty(t, result.Violations)
 	t.Logf("%d jobs, %d refused, p50 %v, p99 %v, %.3f runs for each job, %d repairs, %d refusals in the log, extensions %v, suspect rows %v", len(r.workload.jobs), r.countRefusedJobs(r.listHonestOwners()...),
 		r.getPercentile(50, 0, r.listHonestOwners()...), r.getPercentile(99, 0, r.listHonestOwners()...), r.getRunsPerJob(), r.stats.Repairs, r.stats.Skips[scheduler.SkipRefused], r.stats.Extensions, r.suspectRows)
 	return r

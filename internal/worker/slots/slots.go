@@ -60,6 +60,8 @@ type Queue[T comparable] struct {
 	shares                                  [record.OwnerCount]int64
 	// estimatedCount counts the entries with IsCostEstimated.
 	estimatedCount int
+	// costSum is that of all entries.
+	costSum time.Duration
 	// lastStarts holds the startCount at each owner's last start. It breaks ties.
 	startCount uint64
 	lastStarts [record.OwnerCount]uint64
@@ -238,7 +240,7 @@ func (q *Queue[T]) setRunning(e *entry[T], isRunning bool, now time.Duration) {
 // countEntry adds delta to the count of e's state, and returns the list for that state.
 func (q *Queue[T]) countEntry(e *entry[T], delta int) *[]*entry[T] {
 	queue := &q.classes[e.Class][e.Owner]
-	if e.IsCostEstimated {
+	if q.costSum += time.Duration(delta) * e.Cost; e.IsCostEstimated {
 		q.estimatedCount += delta
 	}
 	if e.isRunning {

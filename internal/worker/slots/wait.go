@@ -10,9 +10,9 @@ import (
 // One slot in minSpareDivisor is taken to be left for a lower class, since the runs of a higher one end, and old runs rise.
 const minSpareDivisor = 8
 
-// LimitClass returns the class of a new run of owner, which overtakes none of that owner's waiting runs. In overload the log's
-// class alternates, since each owner gets about its share. Workers would otherwise accept far more than they can serve.
-func (q *Queue[T]) LimitClass(owner record.Owner, class priority.Class) priority.Class {
+// limitClass returns class, or the lowest in which a run of owner waits. A new run that overtook those would delay them, so it
+// counts as waiting behind them.
+func (q *Queue[T]) limitClass(owner record.Owner, class priority.Class) priority.Class {
 	for lower := class + 1; lower < priority.ClassCount; lower++ {
 		if len(q.classes[lower][owner].waiting) > 0 {
 			class = lower
@@ -23,7 +23,7 @@ func (q *Queue[T]) LimitClass(owner record.Owner, class priority.Class) priority
 
 // EstimateWait implements relay.Slots.
 func (q *Queue[T]) EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool) {
-	class, weight := q.LimitClass(owner, class), float64(max(share, 1))
+	class, weight := q.limitClass(owner, class), float64(max(share, 1))
 	spareCount, totalWeight, runCount := q.slotCount, weight, pendingCount
 	for higher := range class + 1 {
 		for other := range q.classes[higher] {
@@ -54,7 +54,7 @@ func (q *Queue[T]) EstimateWait(owner record.Owner, class priority.Class, share 
 		ownCost = q.getMeanRunningCost()
 	}
 	meanCost := float64(ownCost) / float64(max(ownCount, 1)) * float64(max(q.speed.percent, 100)) / 100
-	return runCount, max(time.Duration(meanCost*(max(aheadCount, 0)+1)/slotCount), time.Millisecond), aheadCount < 1
+	return runCount, max(time.Duration(meanCost*(max(aheadCount, 0)+1)/slotCount), time.Millisecond), len(own.waiting)+pendingCount == 0
 }
 
 func (q *Queue[T]) getMeanRunningCost() (cost time.Duration) {
