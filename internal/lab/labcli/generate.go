@@ -40,6 +40,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Uint64Var(&spec.Seed, "seed", 1, "seed of the trace and of the choice of Byzantine owners")
 	flags.IntVar(&spec.DeviceCount, "devices", 0, "number of devices (default 2.5 times the rate for port, otherwise 30000)")
 	flags.Float64Var(&spec.BusiestShare, "busiest-share", workload.DefaultBusiestShare, "owner 0's fraction of the jobs")
+	flags.Float64Var(&spec.BurstFactor, "burst-factor", workload.DefaultBurstFactor, "multiple of the mean rate in one second of every ten")
 	flags.StringSliceVar(&behaviorNames, "behaviors", behaviorNames, "behaviors of the two Byzantine owners")
 	return command
 }
@@ -51,7 +52,7 @@ func generateFiles(output io.Writer, directory string, spec workload.Spec, behav
 			return usageError{fmt.Errorf("behavior is %.40q, expected one of %q", name, faults.Behaviors)}
 		}
 	}
-	if err := cmp.Or(workload.ValidateBusiestShare(spec.BusiestShare), spec.Validate()); err != nil {
+	if err := cmp.Or(workload.ValidateBusiestShare(spec.BusiestShare), workload.ValidateBurstFactor(spec.BurstFactor), spec.Validate()); err != nil {
 		return usageError{err}
 	}
 	tracePath, faultsPath, rowCount := filepath.Join(directory, "trace.csv"), filepath.Join(directory, "faults.json"), 0

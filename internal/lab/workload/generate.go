@@ -28,9 +28,10 @@ const (
 	DefaultBusiestShare = 0.4
 	// minBusiestShare is an equal share, rounded down.
 	minBusiestShare = 0.14
-	// One random second of every burstPeriodSeconds has burstFactor times the mean rate.
+	// One random second of every burstPeriodSeconds is a burst.
 	burstPeriodSeconds = 10
-	burstFactor        = 1.2
+	// DefaultBurstFactor is a burst's multiple of the mean rate.
+	DefaultBurstFactor = 1.2
 )
 
 // DefaultBehaviors attack the votes, the placement, the inputs and the log at once.
@@ -102,6 +103,8 @@ type Spec struct {
 	DeviceCount int
 	// BusiestShare is owner 0's fraction of the jobs. Zero selects DefaultBusiestShare.
 	BusiestShare float64
+	// BurstFactor is a burst's multiple of the mean rate. Zero selects DefaultBurstFactor.
+	BurstFactor float64
 	// Surge adds jobs to the trace. Its zero value adds none.
 	Surge Surge
 }
@@ -118,6 +121,7 @@ type Surge struct {
 func (s Spec) applyDefaults() Spec {
 	selected := profiles[s.Profile]
 	s.RatePerSecond, s.BusiestShare = cmp.Or(s.RatePerSecond, selected.defaultRate), cmp.Or(s.BusiestShare, DefaultBusiestShare)
+	s.BurstFactor = cmp.Or(s.BurstFactor, DefaultBurstFactor)
 	deviceCount := DefaultDeviceCount
 	if selected.devicesPerJobRate > 0 {
 		deviceCount = max(record.OwnerCount, int(math.Round(selected.devicesPerJobRate*s.RatePerSecond)))
@@ -141,7 +145,15 @@ func (s Spec) Validate() error {
 	case s.DeviceCount < record.OwnerCount || s.DeviceCount > maxDeviceCount:
 		return fmt.Errorf("device count is %d, expected %d to %d", s.DeviceCount, record.OwnerCount, maxDeviceCount)
 	}
-	return ValidateBusiestShare(s.BusiestShare)
+	return cmp.Or(ValidateBusiestShare(s.BusiestShare), ValidateBurstFactor(s.BurstFactor))
+}
+
+// ValidateBurstFactor requires a burst to have at least the mean rate, and at most all jobs of its period.
+func ValidateBurstFactor(factor float64) error {
+	if factor >= 1 && factor <= burstPeriodSeconds {
+		return nil
+	}
+	return fmt.Errorf("burst factor is %v, expected 1 to %d", factor, burstPeriodSeconds)
 }
 
 // ValidateBusiestShare requires a fraction of the jobs that makes its owner the busiest.
@@ -173,9 +185,9 @@ func WriteTrace(output io.Writer, spec Spec) (int, error) {
 		return writer.WriteRow(offset, device, drawCostMs(), drawInputBytes())
 	}
 	surge := spec.Surge
-	surgeOffsets := drawOffsets(random, int(math.Round(surge.RatePerSecond*surge.Duration.Seconds())), surge.Duration)
+	surgeOffsets := drawOffsets(random, int(math.Round(surge.RatePerSecond*surge.Duration.Seconds())), surge.Duration, DefaultBurstFactor)
 	writtenCount := rowCount
-	for _, offset := range drawOffsets(random, rowCount, spec.Duration) {
+	for _, offset := range drawOffsets(random, rowCount, spec.Duration, spec.BurstFactor) {
 		for ; len(surgeOffsets) > 0 && surge.Start+surgeOffsets[0] <= offset; surgeOffsets = surgeOffsets[1:] {
 			if err := writeRow(surge.Start+surgeOffsets[0], surge.Owner); err != nil {
 				return 0, err
@@ -209,14 +221,14 @@ func (w TraceWriter) WriteRow(offset time.Duration, device, costMs, inputBytes i
 // NewPortInputSampler returns a function that draws the input sizes of the port profile.
 func NewPortInputSampler(random *rand.Rand) func() int { return portInputBytes.newSampler(random) }
 
-// drawOffsets returns rowCount ascending offsets below duration.
-func drawOffsets(random *rand.Rand, rowCount int, duration time.Duration) []time.Duration {
+// drawOffsets returns rowCount ascending offsets below duration. A last period that is too short for its burst has none.
+func drawOffsets(random *rand.Rand, rowCount int, duration time.Duration, burstFactor float64) []time.Duration {
 	var cumulativeWeights []float64
 	total := 0.0
 	for start := time.Duration(0); start < duration; start += burstPeriodSeconds * time.Second {
 		seconds := min(burstPeriodSeconds, (duration - start).Seconds())
 		burstSecond, baseFactor := -1, 1.0
-		if seconds >= 2 {
+		if seconds >= max(2, burstFactor) {
 			burstSecond, baseFactor = random.IntN(int(seconds)), (seconds-burstFactor)/(seconds-1)
 		}
 		for second := 0; float64(second) < seconds; second++ {

@@ -80,6 +80,18 @@ func TestPortProfileHasRealSizesAndLimitsEachDevice(t *testing.T) {
 	}
 }
 
+func TestBurstFactorKeepsTheMeanRate(t *testing.T) {
+	spec := Spec{Profile: "peak", RatePerSecond: 3000, Duration: 12 * time.Second, Seed: 3, BurstFactor: 2.5}
+	perSecond := make([]int, 12)
+	for _, row := range generateTrace(t, spec).Rows {
+		perSecond[row.Offset/time.Second]++
+	}
+	require.InEpsilon(t, 2.5*3000, slices.Max(perSecond), 0.04)
+	require.InEpsilon(t, 3000, perSecond[11], 0.06)
+	spec.BurstFactor = 0.5
+	require.ErrorContains(t, spec.Validate(), "burst factor is 0.5, expected 1 to 10")
+}
+
 func TestShardsOfThePortHaveSimilarLoads(t *testing.T) {
 	const shardCount = 7
 	trace := generateTrace(t, Spec{Profile: "port", RatePerSecond: 1750, Duration: 20 * time.Second, Seed: 1})
