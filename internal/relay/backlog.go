@@ -9,15 +9,15 @@ import (
 // until timeouts add work. The others wait here without replicas, where they cost nothing (journal/cpu-overload.md).
 
 const (
-	// The window is minWindow plus the acks of about the last targetAckDelay. So it doubles in each round trip while acks are
+	// The window is a base plus the acks of about the last targetAckDelay. So it doubles in each round trip while acks are
 	// quick, and otherwise holds their delay near targetAckDelay.
-	minWindow      = 32
 	targetAckDelay = 500 * time.Millisecond
+	// The bases of all relays queue at the same seats, so they divide fleetBaseWindow. A longer queue would outlast batchLifetime.
+	fleetBaseWindow              = 2048
+	minBaseWindow, maxBaseWindow = 2, 32
 	// Until a job has been in the window for burstDuration, burstJobCount more may enter. So a burst waits for no earlier acks.
 	burstDuration = targetAckDelay / 2
 	burstJobCount = 256
-	// A job with a slow upload counts slowUploadWeight times, since a saturated link serves few transfers at once.
-	slowUploadWeight = minWindow / minStandingCount
 )
 
 // jobQueue is oldest first. It may still have jobs that no longer belong there.
@@ -37,7 +37,8 @@ func (q *jobQueue) findOldest(matches func(*job) bool) *job {
 type admission struct {
 	isWaiting, isAdmitted bool
 	// enteredAt is 0 unless the job counts in the window. That also needs its input, since a slow uplink is no overload.
-	enteredAt time.Duration
+	enteredAt    time.Duration
+	windowWeight int
 }
 
 type backlog struct {
@@ -56,16 +57,21 @@ func (v fadingValue) getValue(now, timeConstant time.Duration) float64 {
 	return v.value * math.Exp(-float64(now-v.setAt)/float64(timeConstant))
 }
 
-func (j *job) getWindowWeight() int {
+func (r *Relay) getBaseWindow() int {
+	return min(max(fleetBaseWindow/max(r.Directory.estimateFleetSize(), 1), minBaseWindow), maxBaseWindow)
+}
+
+// getWindowWeight is higher for a slow upload, since a saturated link serves few transfers at once.
+func (r *Relay) getWindowWeight(j *job) int {
 	if j.hadSlowUpload() {
-		return slowUploadWeight
+		return max(r.getBaseWindow()/minStandingCount, 1)
 	}
 	return 1
 }
 
 // countExcessJobs is negative while the window has room.
 func (r *Relay) countExcessJobs() int {
-	return r.backlog.windowCount - minWindow - int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
+	return r.backlog.windowCount - r.getBaseWindow() - int(r.backlog.ackCount.getValue(r.now, targetAckDelay))
 }
 
 // IsBacklogMoving reports whether jobs wait for the window while others get their acks, or for their transfers. A device then has no reason to leave.
@@ -96,7 +102,8 @@ func (r *Relay) awaitsWindow(j *job) bool {
 // enterWindow follows the admission of j, and its input.
 func (r *Relay) enterWindow(j *job) {
 	if b := &r.backlog; j.isAdmitted && j.isComplete() && j.enteredAt == 0 && j.ack == nil {
-		j.enteredAt, b.window, b.windowCount = r.now, append(b.window, j), b.windowCount+j.getWindowWeight()
+		j.enteredAt, j.windowWeight = r.now, r.getWindowWeight(j)
+		b.window, b.windowCount = append(b.window, j), b.windowCount+j.windowWeight
 	}
 }
 
@@ -106,7 +113,7 @@ func (r *Relay) leaveBacklog(j *job) {
 	if j.isWaiting {
 		b.waitingCount--
 	} else if j.enteredAt != 0 {
-		b.windowCount -= j.getWindowWeight()
+		b.windowCount -= j.windowWeight
 	}
 	j.isWaiting, j.enteredAt = false, 0
 	b.window.findOldest(func(j *job) bool { return j.enteredAt != 0 })
@@ -114,7 +121,7 @@ func (r *Relay) leaveBacklog(j *job) {
 
 func (r *Relay) recordAck(j *job) {
 	r.leaveBacklog(j)
-	r.backlog.ackCount = fadingValue{r.backlog.ackCount.getValue(r.now, targetAckDelay) + float64(j.getWindowWeight()), r.now}
+	r.backlog.ackCount = fadingValue{r.backlog.ackCount.getValue(r.now, targetAckDelay) + float64(r.getWindowWeight(j)), r.now}
 }
 
 func (b *backlog) findOldestWaiting() *job {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // All messages wait for one processor, which also pauses at random. The surge is three times what it can take.
@@ -50,5 +52,27 @@ func TestWaitingJobsAreRefusedOnceTheLogHasStopped(t *testing.T) {
 	for _, j := range p.submitted {
 		require.Equal(t, refusedOnly, j.answers)
 		require.Less(t, j.answeredAt-j.submittedAt, 2*batchLifetime+maxTimelyLatency)
+	}
+}
+
+// The log takes nothing, and a job comes every 51 ms. Five enter the window before the first one is late.
+func TestRelaysOfALargeFleetDivideTheWindow(t *testing.T) {
+	for expectedCount, upCounts := range map[int][record.OwnerCount]int{
+		30: {5, 5, 5, 5, 5, 1000, 1000},
+		8:  {35, 35, 34, 34, 34, 34, 34},
+		5:  {143, 143, 143, 143, 143, 0, 0},
+	} {
+		p := newPort(t, 1)
+		p.relay.Directory.upCounts = upCounts
+		for index := range p.seats {
+			p.seats[index].isSilent = true
+		}
+		for index := range 30 {
+			p.schedule(time.Duration(index)*51*time.Millisecond, func() { p.submit(strconv.Itoa(index), 0) })
+		}
+		windowCount := 0
+		p.schedule(1600*time.Millisecond, func() { windowCount = p.relay.backlog.windowCount })
+		p.runUntilIdle()
+		require.Equal(t, expectedCount, windowCount)
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -72,12 +73,12 @@ func (b *binder) getUsualWait(now time.Duration) time.Duration {
 			waits[owner] = last.wait
 		}
 	}
-	return getThirdLongest(waits)
+	return getThirdHighest(waits)
 }
 
-func getThirdLongest(durations [record.OwnerCount]time.Duration) time.Duration {
-	slices.Sort(durations[:])
-	return durations[record.OwnerCount-record.VoteQuorum]
+func getThirdHighest[T cmp.Ordered](values [record.OwnerCount]T) T {
+	slices.Sort(values[:])
+	return values[record.OwnerCount-record.VoteQuorum]
 }
 
 // getReplyTimeout exceeds what three owners have lately needed. When cores are short, replies are late in bursts that the mean
@@ -92,7 +93,7 @@ func (b *binder) raiseReplyPeak(now time.Duration, owner record.Owner, delay tim
 		b.replyPeaks[index] = time.Duration(factor * float64(peak))
 	}
 	b.replyPeaks[owner] = max(b.replyPeaks[owner], min(delay, maxReplyPeak))
-	b.honestPeak, b.peaksAt = getThirdLongest(b.replyPeaks), now
+	b.honestPeak, b.peaksAt = getThirdHighest(b.replyPeaks), now
 }
 
 type workerRecord struct {

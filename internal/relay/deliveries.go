@@ -25,6 +25,7 @@ func (r *Relay) GetDeliveryInterval() time.Duration {
 
 // BuildDeliveries merges the messages for one seat, of the relay with key. The caller signs each batch.
 func BuildDeliveries(key record.PublicKey, messages []SendToSeat) (deliveries []*relayprotocol.Delivery) {
+	messages = splitMessages(messages)
 	for len(messages) > 0 {
 		count := countDeliverable(messages)
 		deliveries, messages = append(deliveries, buildDelivery(key, messages[:count])), messages[count:]
@@ -32,7 +33,21 @@ func BuildDeliveries(key record.PublicKey, messages []SendToSeat) (deliveries []
 	return deliveries
 }
 
-// countDeliverable returns how many of messages fit one delivery. One message has at most a vote of each owner.
+// splitMessages leaves at most record.OwnerCount votes and hedges in each message. A job has more if its runs were replaced.
+func splitMessages(messages []SendToSeat) []SendToSeat {
+	for index := 0; index < len(messages); index++ {
+		first := &messages[index]
+		voteCount, hedgeCount := min(len(first.Votes), record.OwnerCount), min(len(first.Hedges), record.OwnerCount)
+		if voteCount < len(first.Votes) || hedgeCount < len(first.Hedges) {
+			rest := SendToSeat{Seat: first.Seat, Tag: first.Tag, Relay: first.Relay, ExpiryMs: first.ExpiryMs, Votes: first.Votes[voteCount:], Hedges: first.Hedges[hedgeCount:]}
+			first.Votes, first.Hedges = first.Votes[:voteCount], first.Hedges[:hedgeCount]
+			messages = slices.Insert(messages, index+1, rest)
+		}
+	}
+	return messages
+}
+
+// countDeliverable returns how many of messages fit one delivery. They come from splitMessages.
 func countDeliverable(messages []SendToSeat) (count int) {
 	itemCount, outputBytes := 0, 0
 	for ; count < len(messages) && itemCount <= relayprotocol.MaxDeliveryItems-record.OwnerCount && outputBytes < maxDeliveryOutputBytes; count++ {

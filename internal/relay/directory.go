@@ -54,6 +54,11 @@ func (d *Directory) SetView(now time.Duration, view *relayprotocol.View) {
 	}
 }
 
+// estimateFleetSize counts each owner as the one with the third most workers, which two liars cannot raise.
+func (d *Directory) estimateFleetSize() int {
+	return record.OwnerCount * getThirdHighest(d.upCounts)
+}
+
 // GetSelf returns this worker, or nil until the fleet lists it.
 func (d *Directory) GetSelf() *record.Endpoint { return d.FindByKey(d.owner, d.key) }
 
