@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -221,7 +222,13 @@ func (r *Relay) listCandidates(count int, j *job) (candidates []*carrier) {
 			candidates = append(candidates, seat)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(a.turnAt, b.turnAt) })
+	getTurn := func(seat *carrier) time.Duration {
+		if r.Directory.isAvoidedCarrier(seat.owner) {
+			return math.MaxInt64
+		}
+		return seat.turnAt
+	}
+	slices.SortStableFunc(candidates, func(a, b *carrier) int { return cmp.Compare(getTurn(a), getTurn(b)) })
 	return candidates[:min(len(candidates), count)]
 }
 

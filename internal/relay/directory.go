@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/placement"
 	"github.com/kaldmark-port/tallyport/record"
@@ -86,6 +87,15 @@ func (d *Directory) FindDeviceKey(device record.DeviceID) (key record.PublicKey)
 // GetPriority returns what this worker's slots give the next job of deviceOwner.
 func (d *Directory) GetPriority(deviceOwner record.Owner) relayprotocol.Priority {
 	return d.view.Priorities[deviceOwner]
+}
+
+// isAvoidedCarrier reports whether seat is a penalized rival's. With more of those than can lie, it avoids none, since the others may all be liars.
+func (d *Directory) isAvoidedCarrier(seat record.Owner) bool {
+	var isPenalized [record.OwnerCount]bool
+	for owner, known := range d.view.Priorities {
+		isPenalized[owner] = known.Class == priority.Penalized
+	}
+	return seat != d.owner && isPenalized[seat] && countTrue(isPenalized[:]) <= record.MaxFaultyOwners
 }
 
 // isSuspect reports whether the log avoids the workers of owner for this worker's owner.

@@ -45,7 +45,7 @@ func (r *Relay) startProbe(j *job) {
 	if c.probeCount++; c.current == c.own {
 		seat = record.Owner((int(c.own) + 1 + (c.probeCount+int(r.Directory.lastID.Index))%(record.OwnerCount-1)) % record.OwnerCount)
 	}
-	if c.seats[seat].isConnected && seat != c.current && j.seats[seat].sentAt == 0 {
+	if c.seats[seat].isConnected && seat != c.current && !r.Directory.isAvoidedCarrier(seat) && j.seats[seat].sentAt == 0 {
 		c.probedAt, j.probe = r.now, probe{isOpen: true, seat: seat}
 		r.emit(SendToSeat{Seat: seat, Tag: j.getTag(), Watch: j.newWatch()})
 	}
