@@ -17,6 +17,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [relay-hedging](relay-hedging.md) | Hedges, delays and refusals at the relay; a seventh of the port and the hard cases on that path. |
 | [busy-device](busy-device.md) | One device over several relays, and the requests that wait in the log for their predecessors. |
 | [whole-port](whole-port.md) | The relay path on 247 machines: a collapse and its causes, a cheaper stand-in, and where the time goes. |
+| [limits](limits.md) | Harder conditions, a power loss, 1,000 workers and real kernels on separate machines: what gives first. |
 | [device-to-relay](device-to-relay.md) | Flow control without an estimate of the uplink, and telling a stopped relay from a slow link. |
 | [epochs](epochs.md) | Changing keys, members and rules while the log runs. |
 | [upgrade](upgrade.md) | Changing the rules without a second signature for any height. |
