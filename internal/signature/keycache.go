@@ -8,7 +8,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// A large table repays its construction in about 100 uses. A point gets one after hotUseCount uses within hotPeriod, so
+// A large table repays its construction in about 30 uses. A point gets one after hotUseCount uses within hotPeriod, so
 // a process that verifies little spends no memory on them.
 const (
 	hotUseCount = 128
@@ -16,17 +16,28 @@ const (
 )
 
 var (
-	// strictKeys holds four times the workers of the port in each generation, and at most 82 MiB.
+	// strictKeys holds four times the workers of the port in each generation, and at most 78 MiB.
 	strictKeys = keyCache{
-		generationSize: 1024, maxLargeTableCount: 320, minUseCount: 1, smallShape: smallShape, largeShape: largeShape,
+		generationSize: 1024, maxLargeTableCount: 1024, minUseCount: 1, smallShape: smallShape, largeShape: largeShape,
 		isAcceptable: func(key [32]byte) bool { return ValidateKey(key) == nil },
 	}
-	// deviceKeys holds at most 62 MiB. Most of the port's devices rarely send a job, and get no table.
+	// deviceKeys holds at most 52 MiB. Most of the port's devices rarely send a job, and get no table.
 	deviceKeys = keyCache{generationSize: 4096, maxLargeTableCount: 64, minUseCount: 3, smallShape: smallShape, largeShape: largeShape}
 	basePoints = keyCache{generationSize: 1, maxLargeTableCount: 1, minUseCount: 1, smallShape: smallBaseShape, largeShape: largeBaseShape}
 )
 
-func getBaseTable() *table { return basePoints.findTable(*curve.ED25519_BASEPOINT_COMPRESSED) }
+// largeBaseTable spares each signature the lock of basePoints, once that has its final table.
+var largeBaseTable atomic.Pointer[table]
+
+func getBaseTable() *table {
+	found := largeBaseTable.Load()
+	if found == nil {
+		if found = basePoints.findTable(*curve.ED25519_BASEPOINT_COMPRESSED); found.shape == largeBaseShape {
+			largeBaseTable.Store(found)
+		}
+	}
+	return found
+}
 
 // keyCache has tables for the keys that were used in this generation, or in the one before. No verdict depends on
 // its contents. It is safe for concurrent use.

@@ -69,9 +69,15 @@ func FuzzStrictVerification(f *testing.F) {
 // BenchmarkStrictVerification takes turns among as many keys as the port has workers, with enough signatures to reach
 // all of their tables.
 func BenchmarkStrictVerification(b *testing.B) {
-	cases := make([]deviceCase, 238*(hotUseCount+1))
+	for _, keyCount := range []int{238, 1000} {
+		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) { benchmarkStrictVerification(b, keyCount) })
+	}
+}
+
+func benchmarkStrictVerification(b *testing.B, keyCount int) {
+	cases := make([]deviceCase, keyCount*(2*hotUseCount+1))
 	for index := range cases {
-		key, message := standard.NewKeyFromSeed(fmt.Appendf(nil, "%32d", index%238)), fmt.Appendf(nil, "%140d", index)
+		key, message := standard.NewKeyFromSeed(fmt.Appendf(nil, "%32d", index%keyCount)), fmt.Appendf(nil, "%140d", index)
 		cases[index] = deviceCase{[32]byte(key[32:]), message, Sign(key, message)}
 		VerifyStrict(cases[index].key, message, cases[index].signature)
 	}

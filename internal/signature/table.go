@@ -10,8 +10,8 @@ type tableShape struct{ digitBits, digitsPerRow int }
 var (
 	// smallShape has 6 KiB, and takes 64 additions and 28 doublings.
 	smallShape = tableShape{4, 8}
-	// largeShape has 222 KiB, and takes 37 additions.
-	largeShape = tableShape{7, 1}
+	// largeShape has 66 KiB, and takes 43 additions and 6 doublings. Wider tables lose as much to cache misses as they save.
+	largeShape = tableShape{6, 2}
 	// smallBaseShape has 48 KiB and takes 64 additions, and largeBaseShape has 1.2 MiB and takes 26.
 	smallBaseShape = tableShape{4, 1}
 	largeBaseShape = tableShape{10, 1}
