@@ -35,6 +35,7 @@ func newWorkerRunCommand() *cobra.Command {
 				return err
 			}
 			worker.AddNetworkThread(workerConfig.Slots)
+			worker.LimitHeap(workerConfig.InputMemoryBytes)
 			return runWithLogger(out, workerConfig.Log, func(logger *slog.Logger) error {
 				return runTracedWorker(ctx, workerConfig, worker.Options{Logger: logger})
 			})

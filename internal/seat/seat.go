@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/externalpolicy"
+	"github.com/kaldmark-port/tallyport/internal/gctuning"
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/payload"
@@ -96,9 +96,8 @@ type seat struct {
 // fails, if its log differs from the quorum's, or at an epoch that it cannot run. That error may be a *SwitchError.
 func Run(ctx context.Context, seatConfig *config.Seat, options Options) error {
 	options.applyDefaults()
-	if os.Getenv("GOGC") == "" {
-		startGCTuning()
-	}
+	// A GOGC of 200 halves the collector's CPU time. A quarter of 1 GiB is left for the runtime and for pages that it has not yet released.
+	gctuning.Budget{HeapBytes: 768 << 20, MinPercent: 50, MaxPercent: 200}.Start()
 	directory := &dataDirectory{fs: options.FS, path: seatConfig.DataDirectory}
 	lock, err := directory.lockFor(seatConfig)
 	if err != nil {

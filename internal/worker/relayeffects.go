@@ -81,7 +81,7 @@ func (w *worker) performRelayEffectsLocked() {
 	}
 	for channel, batch := range answers {
 		for chunk := range deviceprotocol.ChunkAnswers(batch, upload.MaxMessageBytes) {
-			channel.Send(codec.Append(make([]byte, 0, 1024), (*deviceprotocol.AnswerBatch)(&chunk)))
+			channel.Send(codec.Append(nil, (*deviceprotocol.AnswerBatch)(&chunk)))
 		}
 	}
 	w.reviewBacklogLocked()

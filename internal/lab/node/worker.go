@@ -33,6 +33,7 @@ func (p *process) runWorker(ctx context.Context) error {
 	}
 	workerConfig.DirectCertificates = cmp.Or(os.Getenv("TALLYPORT_DIRECT"), workerConfig.DirectCertificates)
 	worker.AddNetworkThread(workerConfig.Slots)
+	worker.LimitHeap(workerConfig.InputMemoryBytes)
 	stats := new(worker.Counters)
 	p.addMeter(history.CounterRuns, func() uint64 { return stats.GetStats().RunsStarted })
 	p.addMeter(history.CounterInputBytes, func() uint64 { return stats.GetStats().InputBytesReceived })

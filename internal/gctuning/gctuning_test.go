@@ -1,4 +1,4 @@
-package seat
+package gctuning
 
 import (
 	"runtime"
@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var testBudget = Budget{HeapBytes: 768 << 20, MinPercent: 50, MaxPercent: 200}
+
 func TestGCPercentKeepsTheHeapWithinItsBudget(t *testing.T) {
-	for liveMiB, expected := range map[uint64]int{0: 200, 180: 200, 256: 200, 300: 150, 330: 125, 384: 100, 8192: 100} {
-		require.Equal(t, expected, computeGCPercent(liveMiB<<20), "%d MiB live", liveMiB)
+	for liveMiB, expected := range map[uint64]int{0: 200, 180: 200, 256: 200, 300: 150, 330: 130, 384: 100, 512: 50, 8192: 50} {
+		require.Equal(t, expected, testBudget.computePercent(liveMiB<<20), "%d MiB live", liveMiB)
 	}
 }
 
@@ -24,10 +26,11 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 			return samples[0].Value.Uint64() == expected
 		}, time.Minute, time.Millisecond)
 	}
-	startGCTuning()
-	waitForPercent(maxGCPercent)
-	retained := make([]byte, heapBudgetBytes/2) // Its pages are never touched.
-	waitForPercent(minGCPercent)
+	t.Setenv("GOGC", "")
+	testBudget.Start()
+	waitForPercent(200)
+	retained := make([]byte, testBudget.HeapBytes*3/4) // Its pages are never touched.
+	waitForPercent(50)
 	runtime.KeepAlive(retained)
-	waitForPercent(maxGCPercent)
+	waitForPercent(200)
 }
