@@ -9,8 +9,9 @@
 //	|        4        |        ...         |    1    |  18   |    ...     |       ...       |
 //	+-----------------+--------------------+---------+-------+------------+-----------------+
 //
-// and the checkpoint of the same commit holds its digest. A body of version 1 has only the position and
-// the scheduler state, which starts with the byte 1.
+// and the checkpoint of the same commit holds its digest. From version 4, what follows the version is divided into
+// parts, each after a length of 4 bytes, and the digest covers the parts' digests. A body of version 1 has only the
+// position and the scheduler state, which starts with the byte 1.
 //
 // An epoch ends with the commit whose last record is an amendment. That commit's snapshot holds the first
 // state and position of the next epoch.
@@ -62,7 +63,7 @@ func New(m *manifest.Manifest) *Executor {
 
 // CheckSnapshot requires snapshot to be the body whose digest checkpoint holds.
 func CheckSnapshot(id record.ConsortiumID, checkpoint *record.Checkpoint, snapshot []byte) error {
-	if id.HashBody(record.TagSnapshot, snapshot) != checkpoint.StateDigest {
+	if ComputeStateDigest(id, snapshot) != checkpoint.StateDigest {
 		return fmt.Errorf("snapshot does not match the state digest at height %d", checkpoint.Height)
 	}
 	return nil
@@ -160,6 +161,7 @@ func (e *Executor) AddSnapshot(commit *consensus.Commit, step *Step) {
 	if position != nil && step.Entry != nil {
 		step.SnapshotParts, step.Entry.Checkpoint.StateDigest = e.encodeSnapshot(position)
 	}
+	e.prepareSnapshot(commit.ClockMs)
 }
 
 // CompleteCheckpoint is the last part of Apply. It must get the entries in order, but may run

@@ -9,10 +9,11 @@ import (
 	"github.com/kaldmark-port/tallyport/manifest"
 )
 
-// A snapshot body has the rules from version 2, and the amendments from version 3.
+// A snapshot body has the rules from version 2, the amendments from version 3, and parts from version 4.
 const (
-	rulesBodyVersion = 2
-	bodyVersion      = 3
+	rulesBodyVersion      = 2
+	amendmentsBodyVersion = 3
+	partsBodyVersion      = 4
 )
 
 // lastRulesWithoutStaging is the last rules version whose snapshots lack amendmentState.stagedVersions.
@@ -33,15 +34,15 @@ type bodyHeader struct {
 	amendments amendmentState
 }
 
+// Code lists the fields that follow the version.
 func (h *bodyHeader) Code(c *codec.Codec) {
-	codec.Enum(c, "snapshot body version", &h.version, rulesBodyVersion, bodyVersion)
 	c.Uint16(&h.rules.Version)
 	c.Uint64(&h.rules.BaseHeight)
 	c.Uint64(&h.rules.BaseRound)
-	if h.version == bodyVersion {
+	if h.version >= amendmentsBodyVersion {
 		h.amendments.Code(c)
 	}
-	if h.version == bodyVersion && h.rules.Version > lastRulesWithoutStaging {
+	if h.version >= amendmentsBodyVersion && h.rules.Version > lastRulesWithoutStaging {
 		for index := range h.amendments.stagedVersions {
 			c.Uint16(&h.amendments.stagedVersions[index])
 		}
@@ -59,7 +60,15 @@ func parseBody(snapshot []byte) (position []byte, header bodyHeader, schedulerSt
 	if err != nil || bytes.HasPrefix(rest, []byte{1}) {
 		return position, bodyHeader{rules: Rules{Version: 1}}, rest, err
 	}
-	schedulerState, err = codec.DecodePrefix(rest, &header)
+	rest, err = codec.DecodePrefix(rest, codec.Func(func(c *codec.Codec) {
+		codec.Enum(c, "snapshot body version", &header.version, rulesBodyVersion, partsBodyVersion)
+	}))
+	if err == nil && header.version == partsBodyVersion {
+		rest, err = joinParts(rest)
+	}
+	if err == nil {
+		schedulerState, err = codec.DecodePrefix(rest, &header)
+	}
 	return position, header, schedulerState, err
 }
 

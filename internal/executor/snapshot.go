@@ -1,60 +1,75 @@
 package executor
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// maxEncoderCount goroutines encode about as fast as one hashes.
-const maxEncoderCount = 4
+// Every later checkpoint waits for a snapshot's digest, so this file does most of the work before that commit
+// (journal/snapshot-stall.md).
 
-var partBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+const (
+	// maxEncoderCount leaves a seat's other cores to consensus.
+	maxEncoderCount = 4
+	// preparationDivisor makes the preparation take the last twentieth of a snapshot interval. A longer one
+	// would encode more parts repeatedly, and a shorter one would delay each of its commits more.
+	preparationDivisor = 20
+)
 
-// emptySnapshot is a layout that encodes as the prefix of a snapshot's digest.
-type emptySnapshot struct{}
-
-func (emptySnapshot) Tag() record.Tag   { return record.TagSnapshot }
-func (emptySnapshot) Code(*codec.Codec) {}
-
-// encodeSnapshot returns the parts and the digest of a snapshot's body. Every later checkpoint waits for
-// that digest, so other goroutines encode ahead while this one hashes (journal/snapshot-stall.md). It
-// encodes a part itself if no other has started on it.
-func (e *Executor) encodeSnapshot(position []byte) (parts [][]byte, digest record.Digest) {
-	encoders := []func() []byte{func() []byte {
-		header := append(binary.BigEndian.AppendUint32(nil, uint32(len(position))), position...)
-		return codec.Append(header, &bodyHeader{bodyVersion, e.rules, e.amendments})
-	}}
-	for _, part := range e.scheduler.ListSnapshotParts() {
-		encoders = append(encoders, sync.OnceValue(func() []byte { return encodePart(part) }))
-	}
-	var lastStarted atomic.Int64
-	for range min(runtime.GOMAXPROCS(0)-1, maxEncoderCount) {
-		go func() {
-			for index := lastStarted.Add(1); index < int64(len(encoders)); index = lastStarted.Add(1) {
-				encoders[index]()
-			}
-		}()
-	}
-	hash := sha256.New()
-	hash.Write(e.manifest.ID().AppendLayout(nil, emptySnapshot{}))
-	for _, encode := range encoders {
-		part := encode()
-		hash.Write(part)
-		parts = append(parts, part)
-	}
-	return parts, record.Digest(hash.Sum(nil))
+// prepareSnapshot keeps a share of the principals encoded, which grows to all of them at the next snapshot.
+func (e *Executor) prepareSnapshot(clockMs uint64) {
+	intervalMs := uint64(e.manifest.SnapshotIntervalMs)
+	e.scheduler.EncodePrincipalParts(max(0, 1-float64(intervalMs-clockMs%intervalMs)*preparationDivisor/float64(intervalMs)))
 }
 
-func encodePart(part codec.Func) []byte {
-	buffer := partBufferPool.Get().(*[]byte)
-	defer partBufferPool.Put(buffer)
-	*buffer = codec.Append((*buffer)[:0], part)
-	return bytes.Clone(*buffer)
+// encodeSnapshot returns the pieces and the digest of a snapshot's body.
+func (e *Executor) encodeSnapshot(position []byte) (pieces [][]byte, digest record.Digest) {
+	header := scheduler.NewSnapshotPart((&bodyHeader{partsBodyVersion, e.rules, e.amendments}).Code)
+	parts := slices.Insert(e.scheduler.ListSnapshotParts(), 0, header)
+	encodeParts(parts)
+	start := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(position))), position, []byte{partsBodyVersion})
+	pieces = append(make([][]byte, 0, 1+len(parts)), start)
+	outline := newOutlineHash(e.manifest.ID())
+	outline.Write(start)
+	for _, part := range parts {
+		pieces = append(pieces, part.Bytes)
+		outline.Write(part.Digest[:])
+	}
+	return pieces, record.Digest(outline.Sum(nil))
+}
+
+func encodeParts(parts []*scheduler.SnapshotPart) {
+	var startedCount atomic.Int64
+	encodeRest := func() {
+		for count := startedCount.Add(1); count <= int64(len(parts)); count = startedCount.Add(1) {
+			parts[count-1].Encode()
+		}
+	}
+	var group sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), maxEncoderCount) - 1 {
+		group.Go(encodeRest)
+	}
+	encodeRest()
+	group.Wait()
+}
+
+// joinParts returns the content of parts, without their lengths.
+func joinParts(parts []byte) ([]byte, error) {
+	content := make([]byte, 0, len(parts))
+	err := codec.Decode(parts, codec.Func(func(c *codec.Codec) {
+		for c.HasInput() {
+			var part []byte
+			c.Bytes("snapshot part", &part, math.MaxInt32)
+			content = append(content, part...)
+		}
+	}))
+	return content, err
 }

@@ -50,7 +50,7 @@ func (s *Scheduler) adoptRecord(item record.Record) error {
 	switch item := item.(type) {
 	case *record.Enrollment:
 		s.enrollPrincipal(item)
-		*s.findRevision(item.Principal)++
+		s.advanceRevision(item.Principal)
 	case *record.Assignment:
 		return s.adoptAssignment(item)
 	case *record.Outcome:
@@ -72,7 +72,7 @@ func (s *Scheduler) adoptAssignment(assignment *record.Assignment) error {
 	if device == nil || id.Sequence != device.Sequence+1 {
 		return fmt.Errorf("job %s does not continue the chain of an enrolled device", s.manifest.FormatJobID(id))
 	}
-	device.Sequence, device.Digest = id.Sequence, digest
+	device.advanceChain(id.Sequence, digest)
 	if len(assignment.Replicas) == 0 {
 		return nil // Its outcome is in the same entry.
 	}

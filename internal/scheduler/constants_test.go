@@ -20,7 +20,7 @@ import (
 var (
 	constantsPath = filepath.Join(goldenDirectory, "constants.txt")
 	// localConstants matches the names of constants that affect neither records nor snapshots.
-	localConstants = regexp.MustCompile(`RetryAfterMs$|PerPart$|^minSnapshotVersion$`)
+	localConstants = regexp.MustCompile(`RetryAfterMs$|^minSnapshotVersion$`)
 )
 
 // listConstants returns a line "name = expression" for each constant of the scheduler's packages that has a number.

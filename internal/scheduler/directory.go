@@ -25,6 +25,13 @@ type principal struct {
 	revision   uint32
 	isReserved bool
 	openWork   admission.Work
+	part       *SnapshotPart
+}
+
+// advanceChain makes the request with sequence and digest the device's last.
+func (p *principal) advanceChain(sequence uint64, digest record.Digest) {
+	p.Sequence, p.Digest = sequence, digest
+	p.markChanged()
 }
 
 // directory holds one owner's devices and readers. No device is ever removed from it.
@@ -33,6 +40,7 @@ type directory struct {
 	waiting []waitingRequest
 	// principals is in order of first enrollment, which is the snapshot's order.
 	principals       []*principal
+	parts            []*SnapshotPart
 	devices, readers map[string]*principal
 	// The first reservedCount principals are devices of former owners, whose job IDs must stay unique.
 	reservedCount int64
@@ -52,6 +60,7 @@ func (d *directory) getIndex(role record.Role) map[string]*principal {
 func (d *directory) add(added *principal) {
 	added.isReserved = int64(len(d.principals)) < d.reservedCount
 	d.principals = append(d.principals, added)
+	d.assignPart()
 	d.getIndex(added.role)[added.name] = added
 }
 
@@ -148,7 +157,14 @@ func (s *Scheduler) acceptEnrollment(enrollment *record.Enrollment) {
 		s.enrollPrincipal(enrollment)
 		s.output.emitRecord(enrollment)
 	}
-	*s.findRevision(enrollment.Principal)++
+	s.advanceRevision(enrollment.Principal)
+}
+
+// advanceRevision follows each enrollment of target.
+func (s *Scheduler) advanceRevision(target record.Principal) {
+	if *s.findRevision(target)++; target.Role != record.RoleWorker {
+		s.directories[target.Owner].getIndex(target.Role)[target.Name].markChanged()
+	}
 }
 
 func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {

@@ -112,7 +112,7 @@ func (r *scriptRunner) applyAndCheck(stepMs uint64, blocks ...scheduler.Block) {
 	twin.scheduler, twin.observers = restored, nil
 	result, twinResult := r.applyBlocks(stepMs, blocks...), twin.applyBlocks(stepMs, blocks...)
 	require.True(r.tb, bytes.Equal(encodeRecords(result.Records), encodeRecords(twinResult.Records)), "records differ after a restore")
-	require.True(r.tb, bytes.Equal(r.scheduler.AppendSnapshot(nil), restored.AppendSnapshot(nil)), "snapshots differ after a restore")
+	require.True(r.tb, bytes.Equal(joinSnapshotParts(r.scheduler), restored.AppendSnapshot(nil)), "snapshots differ after a restore")
 	for _, item := range result.Records {
 		r.checkRecord(item, height)
 	}

@@ -33,6 +33,7 @@ func newRestoreCheck(t *testing.T) observer {
 		if snapshot = state.AppendSnapshot(make([]byte, 0, len(previous))); previous == nil {
 			return
 		}
+		require.Equal(t, snapshot, joinSnapshotParts(state))
 		restored, err := scheduler.Restore(m, previous)
 		require.NoError(t, err)
 		actual := restored.Apply(commit)

@@ -26,7 +26,7 @@ var ErrOpenJobs = errors.New("snapshot of rules version 1 has unfinished jobs")
 // are in log order. Indexes and load are left out, since Restore derives them.
 func (s *Scheduler) AppendSnapshot(buffer []byte) []byte {
 	for _, part := range s.ListSnapshotParts() {
-		buffer = codec.Append(buffer, part)
+		buffer = codec.Append(buffer, part.code)
 	}
 	return buffer
 }

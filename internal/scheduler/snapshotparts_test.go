@@ -6,9 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 )
+
+// joinSnapshotParts differs from AppendSnapshot if a part has kept an outdated encoding.
+func joinSnapshotParts(s *scheduler.Scheduler) (joined []byte) {
+	for _, part := range s.ListSnapshotParts() {
+		part.Encode()
+		joined = append(joined, part.Bytes[4:]...)
+	}
+	return joined
+}
 
 func TestConcatenatedSnapshotPartsRestore(t *testing.T) {
 	s := newPeakScenario(28, 500, 1)
@@ -18,10 +26,8 @@ func TestConcatenatedSnapshotPartsRestore(t *testing.T) {
 		if commitCount++; commitCount%20 != 1 {
 			return
 		}
-		var joined []byte
-		for _, part := range m.scheduler.ListSnapshotParts() {
-			joined = codec.Append(joined, part)
-		}
+		joined := joinSnapshotParts(m.scheduler)
+		require.True(t, bytes.Equal(m.scheduler.AppendSnapshot(nil), joined), "commit %d", commitCount)
 		restored, err := scheduler.Restore(m.manifest, joined)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(restored.AppendSnapshot(nil), joined), "commit %d", commitCount)

@@ -120,7 +120,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		}
 	}
 	s.output.stats.Assignments++
-	device.Sequence, device.Digest = request.JobID.Sequence, digest
+	device.advanceChain(request.JobID.Sequence, digest)
 	return Skip{}
 }
 

@@ -2,14 +2,13 @@ package statesync
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"sync/atomic"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
+	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -57,7 +56,7 @@ func (c *Client) downloadSnapshot(ctx context.Context, d *download) (*Snapshot, 
 		return nil, err
 	case file.bodyHash == nil:
 		return c.decodeDownload(ctx, file.data)
-	case record.Digest(file.bodyHash.Sum(nil)) != file.stateDigest:
+	case file.bodyHash.Finish() != file.stateDigest:
 		return nil, fmt.Errorf("%w: its body does not match the state digest at height %d", ErrInvalidSnapshot, d.height)
 	}
 	c.snapshotLimit.addProvenSize(file.receivedBytes - file.bodyOffset + maxUnprovenBytes) // The entry is not verified.
@@ -87,24 +86,18 @@ type partialFile struct {
 	receivedBytes  int
 	// data is nil once there is a bodyHash.
 	data     []byte
-	bodyHash hash.Hash
+	bodyHash *executor.SnapshotHash
 	// The fields from the start of the file are zero until it has been decoded.
 	bodyOffset, bodyBytes int
 	stateDigest           record.Digest
 }
 
-// emptySnapshotLayout encodes as the bytes that precede a snapshot's body in its digest.
-type emptySnapshotLayout struct{}
-
-func (emptySnapshotLayout) Tag() record.Tag   { return record.TagSnapshot }
-func (emptySnapshotLayout) Code(*codec.Codec) {}
-
 func (f *partialFile) getMinSize() int { return max(f.receivedBytes, f.bodyOffset+f.bodyBytes) }
 
 func (f *partialFile) addChunk(chunk []byte) error {
 	if f.receivedBytes += len(chunk); f.bodyHash != nil {
-		_, err := f.bodyHash.Write(chunk)
-		return err
+		f.bodyHash.Add(chunk)
+		return nil
 	}
 	if f.data = append(f.data, chunk...); len(f.data) == len(chunk) {
 		_ = f.decodeStart() // A large entry continues in later chunks.
@@ -115,9 +108,8 @@ func (f *partialFile) addChunk(chunk []byte) error {
 	if err := f.decodeStart(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 	}
-	f.bodyHash = sha256.New()
-	f.bodyHash.Write(f.id.AppendLayout(nil, emptySnapshotLayout{}))
-	f.bodyHash.Write(f.data[f.bodyOffset:])
+	f.bodyHash = executor.NewSnapshotHash(f.id)
+	f.bodyHash.Add(f.data[f.bodyOffset:])
 	f.data = nil
 	return nil
 }

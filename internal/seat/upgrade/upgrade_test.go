@@ -99,7 +99,7 @@ func (f *fixture) serveProtocols(owner record.Owner, handlers map[string]transpo
 
 func (f *fixture) signSnapshot(height uint64, body []byte) *statesync.Snapshot {
 	id, entry := f.Manifest.ID(), new(record.LedgerEntry)
-	entry.Checkpoint = record.Checkpoint{Height: height, RecordsRoot: entry.ComputeRoot(id), StateDigest: id.HashBody(record.TagSnapshot, body)}
+	entry.Checkpoint = record.Checkpoint{Height: height, RecordsRoot: entry.ComputeRoot(id), StateDigest: executor.ComputeStateDigest(id, body)}
 	for _, seat := range f.seats[:record.Quorum] {
 		entry.Signatures = append(entry.Signatures, record.SeatSignature{Seat: seat.Owner, Signature: id.Sign(seat.SigningKey, &entry.Checkpoint)})
 	}
