@@ -29,7 +29,7 @@ const legacyReference = "legacy"
 var nextRulesEdits = map[string][2]string{
 	"manifest/definition.go":              {"const RulesVersion = ", "const RulesVersion = 1 + "},
 	"manifest/rules.go":                   {"case kernel == nil:", fmt.Sprintf("case kernel == nil || request.Reference == %q:", legacyReference)},
-	"internal/scheduler/snapshotparts.go": {"(*job).code)", "func(j *job, c *codec.Codec) { c.Uint64(&j.serial); j.code(c) })"},
+	"internal/scheduler/snapshotparts.go": {"j.code(c)", "c.Uint64(&j.serial); j.code(c)"},
 	"internal/scheduler/snapshot.go":      {"if decodeJob(j, c); ", "if version == snapshotVersion { c.Uint64(&j.serial) }\nif decodeJob(j, c); "},
 }
 
