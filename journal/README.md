@@ -97,6 +97,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [where-the-time-goes](where-the-time-goes.md) | The whole port on 247 machines beside its floor: phases, machine time, and why the last were last. |
 | [baseline](baseline.md) | The commit that later versions are compared with. |
 | [port-baseline](port-baseline.md) | Measuring with real inputs and a client for each device, the floor, and the first figures. |
+| [figures-before-relays](figures-before-relays.md) | A seventh of the port, other loads and scheduling, while the seats carried each job. |
 | [first-release-figures](first-release-figures.md) | The peak, the ceiling, consensus alone and the footprint at f4794be. |
 | [peak-latency](peak-latency.md) | The peak on one machine: the roofline, and what each change gained. |
 | [lab](lab.md) | The load generator and the checker. |
