@@ -28,7 +28,7 @@ type loadFlags struct {
 func (f *loadFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&f.maxWarmUp, "warm-up", time.Minute, "longest warm-up; it ends earlier once the workers and devices are connected")
-	flags.BoolVar(&f.directUpload, "direct-upload", false, "send each input to all replicas instead of to the relay")
+	flags.BoolVar(&f.directUpload, "direct-upload", false, "submit at the seats instead of a relay, and send each input to all replicas")
 	f.deviceFlags.addFlags(command)
 	f.phaseOptions.AddFlags(flags)
 	flags.BoolVar(&f.profile, "cpu-profile", false, "write CPU and heap profiles to D/profiles")

@@ -68,7 +68,9 @@ func (b *answerBuilder) addAnswer(to *subscription, answer deviceprotocol.Answer
 		case deviceprotocol.AnswerUnauthorized:
 			b.unauthorizedCount++
 		case deviceprotocol.AnswerOutcome:
-			b.server.config.Recorder.Record(answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
+			if !to.session.isFollower { // A relay records its own delivery.
+				b.server.config.Recorder.Record(answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
+			}
 		}
 	}
 }
