@@ -33,7 +33,7 @@ assignment appears. An index of outcomes would spare the seats that confirm, but
 
 ## Measurements
 
-[The page](../docs/feed.md#figures) has the figures. Catching up reached 30,000 to 34,000 results/s, against a target of 50,000.
+At first, catching up reached 30,000 to 34,000 results/s, against a target of 50,000.
 
 | Change | By itself |
 |---|---|
@@ -72,11 +72,46 @@ What remains of a scan for positions is decompression, the GMAC and the owner's 
 With the second row and 360,000 jobs on a machine with heavy steal time, an owner with 10% caught up at 26,000 and 27,000 results/s instead of 17,400, and one with 40% at 51,000 and 57,000 instead of 46,000.
 The lab's seats have two cores for feeds, and the source serves both views with them, so that rate is their limit.
 
-[The manual](../docs/feed.md#figures) has the last row's rates. An owner with 10% passes 50,000 results/s from running seats only without the 0.2 s of its start, in a log that lasts it 0.35 s more.
+With the last row, an owner with 40% got 49,000 to 66,000 results/s, and one with 10% got 30,000 to 34,000. An owner with 10% passes 50,000 results/s from running seats only without the 0.2 s of its start, in a log that lasts it 0.35 s more.
 That time is too short to measure well: the restarted seats gave 34,000, 39,000 and 91,000.
 
 **A catch-up still costs the jobs**, on a machine that seven seats share with the port. At 50,000 results/s, all seven scan 500,000 jobs/s, which is about 11 cores in all, and half of each seat's four threads.
 Which of the two delays the jobs was not separated.
 The measured consumer also enrolled and connected anew about each second. Seats with machines of their own were not measured.
-Three witnesses would suffice while none lies, which would halve that cost; it needs a follower that pauses the others' streams, and resumes them when the confirmation stalls.
 Threads of idle priority were not tried, because a collection would wait for them.
+
+## Three witnesses during a backlog
+
+Three equal statements suffice, but all seven seats scanned the range, and the source scanned it twice. The follower now stops four streams of positions while its confirmed ranges wait for proofs,
+and keeps the three that are furthest ahead, without the source. It asks all seats again once those have kept it waiting for 250 ms in all. That delay expires at a sixteenth of the follower's busy time, which bounds what two liars gain.
+By the benchmark's costs, a catch-up takes 11.5 µs of the seats' CPU for each job instead of 20.3.
+
+**Wrong guess:** the first version kept the three seats that had confirmed the last range. The source is chosen among the first to answer, so it was nearly always one of them.
+
+The old and the new follower alternated, three times each. Steal was 4% over the long log, which one cluster served to both.
+
+| Results a second | Before | After |
+|---|---|---|
+| 640,000 jobs, owner with 10% | 27,954, 36,902, 34,399 | 32,167, 42,972, 45,609 |
+| 640,000 jobs, owner with 40% | 63,944, 63,902, 60,421 | 71,747, 71,343, 63,776 |
+| 180,000 jobs, 10% | 30,924, 33,555, 34,936 | 38,218, 36,584, 37,926 |
+| 180,000 jobs, 40% | 51,412, 61,791, 62,331 | 72,630, 68,014, 69,053 |
+| The same from restarted seats with 12 threads, 10% | 29,640, 38,963, 42,021 | 28,603, 28,546, 42,579 |
+| The same, 40% | 58,488, 58,515, 62,501 | 62,173, 63,818, 61,811 |
+
+Two of the three old runs of the short log had far more steal than the new ones. In the third pair, each second's p99 during the catch-ups was 51 to 88 ms before and 43 to 86 ms after, against about 25 ms between them. **So the jobs gain nothing measurable on one machine.**
+Each of those catch-ups lasts under a second, and begins with all seven seats, new connections and an enrollment. At 1,500 jobs/s, on a half-idle machine, one run still went from 16 ms to between 25 and 47.
+
+**What stands in the way of 50,000 results/s at 10%** is the source's scan: 45,600 results are 456,000 jobs a second on its two cores, or 4.4 µs each. Its profile is flat: of the steps' time, decompression takes 23%, decoding 29%, the outline's GMAC 12%,
+hashing for proofs 12%, building certificates 10% and reading the file 8%. The first three and the last grow with all owners' jobs, since a chunk mixes them. Chunks for each owner would need a new ledger format, and two sources a second choice among liars.
+
+## Live consumers
+
+These are ranges of three runs of `scripts/measure-feed` with `none`, `live` and `stalled`, before the relays.
+
+| At 12,000 jobs/s, with votes that seats sign | Result |
+|---|---|
+| Seven consumers, one for each owner | All 240,511 results, each once |
+| From the time in an outcome's checkpoint to the consumer, which includes ordering and signing | p50 31 to 41 ms, p99 69 to 100 ms, at most 171 ms |
+| Jobs' added latency without consumers | p50 41 to 49 ms, p99 80 to 114 ms |
+| The same beside those seven, and seven that read nothing | p50 47 to 65 ms, p99 88 to 129 ms |

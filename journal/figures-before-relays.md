@@ -1,6 +1,6 @@
 # Figures from before the relays
 
-These runs are of builds in which the seats carried each job, from 06d8b20 to 392890d. They stood in the manual until it listed only figures of the present path.
+These runs are of builds in which the seats carried each job. They stood in the manual until it listed only figures of the present path.
 Times are in milliseconds, and [the manual](../docs/performance.md) defines the profiles, the attack and the hardware.
 
 ## A seventh of the port

@@ -94,3 +94,6 @@ Certificates are now on one line, since indenting them was 6% of the CPU for job
 The earlier ratios measured the sum of the CPU times: the gateway and its HTTP clients took their cores from a saturated port, so no gateway could have reached 90%.
 With [cores of their own](../docs/gateway.md#speed), the sums of six rounds give 91 to 97%, and single rounds 82 to 106%. The added time is under 3 ms up to 1 MB, in medians of only 20 jobs.
 That is a change of the method more than of the code, and the old code was not run that way. These runs had 2,000 devices; above 6,000, each large input also costs a handshake.
+
+One further run with 500 devices and 100 jobs of each size added 2.6, 2.3, 2.9 and 4.9 ms at 1 KB, 200 KB, 1 MB and 5 MB. Its single round of 1 s gave 75, 97, 94 and 103% of the SDK's rate.
+Only a gateway that forwards an input while it arrives could add under 3 ms at 5 MB. The request is signed over the input's digest and precedes it, so the client would have to send that digest first, and the SDK would need a streaming input.

@@ -20,3 +20,15 @@ acquisitions and one clock read for each height. Only the entry seat pays it.
 
 The timer stops at the final checkpoint and not when the assignment is applied. That needs a queue, but
 the earlier point would leave out the exchange of checkpoint signatures, which the device waits for.
+
+## What the relays had made wrong
+
+The status page and the alerts were written while seats carried each job. Real jobs through relays showed five faults, and no test had noticed any.
+
+| Fault | Change |
+|---|---|
+| The ack latency's metric, chart and alert were empty, since only a seat's intake fed them. | The carrier's batches are sampled too, at most one each millisecond. |
+| No alert saw a relay's refusals. | `TallyportWorkerRefusing`, and two panels for relays. |
+| A timeline moved a direct certificate's delivery to the log's outcome: 303 ms for a wait of 211. | That delivery is marked, and keeps its time. |
+| A seat's answer to the relay counted as the delivery to the device. | Only a device's session records it. |
+| A relay's hedge can enter the log before the votes that the relay held, so the page blamed all three replicas. | It uses the order in which the votes reached the relay. Another owner's page lacks that, and still names all that fit. |

@@ -209,7 +209,7 @@ The price is more retries: five times the refusals in the model, and 12 to 31% m
 
 ### On real processes
 
-[The performance page](../docs/performance.md#scheduling) has rules version 12 on 32 idle cores, before [two corrections of hedges](attack-tail.md#review-and-final-figures). The same seeds, alternating `port-baseline` with rules version 10:
+[A later entry](figures-before-relays.md#scheduling) has rules version 12 on 32 idle cores, before [two corrections of hedges](attack-tail.md#review-and-final-figures). The same seeds, alternating `port-baseline` with rules version 10:
 
 | Case | `port-baseline` | Rules version 10 |
 |---|---|---|
