@@ -71,3 +71,21 @@ and the last two have real kernels on 14 workers. Each list has the seeds 7101 t
 | `overloaded` | Three times the capacity | `kernel_cpu_share` is 0.90, and the certified cost 80 to 81% of the cores. |
 
 A run took 1.13 times its cost in CPU time, so the last two rows use about 78% and 92% of the hardware for certified runs.
+
+With the counters of rules version 46, the model's same 300 seeds meet the two bounds in 91.7% and 90.0% of the scenarios, and 7 and 6 have a refusal. So the counters cost the fallback 4 and 7 points.
+
+## The simulator's coverage
+
+Seeds 1 to 100,016 ran at the tag `port-baseline`, with a simpler model of devices and workers, and with these counts. Events of the core are counted at each honest seat.
+
+| Counter | Total |
+|---|---|
+| Certified jobs | 935,739 |
+| Indirect commits / skips | 391,349 / 1,313,635 |
+| Attacks / composed blocks | 1,195,426 / 64,128,994 |
+| Twins sponsored / proven / kept in a stall / dropped | 13,215,337 / 1,179,886 / 42,601 / 36,113,732 |
+| Payloads over an account / over the suspension limit / evicted | 568,724 / 10,359,076 / 28,032,870 |
+| Blocks above the round ceiling / over a commit's limit | 4,720,405 / 6,747 |
+| Stream pauses / dropped reads | 11,057,269 / 436,286 |
+| Snapshots installed / saved on replay | 6,876 / 39,817 |
+| Empty / stale disks | 44,311 / 14,442 |
