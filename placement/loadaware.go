@@ -50,7 +50,7 @@ func (p *loadAwarePolicy) proposeJob(random *rand.Rand, view *View, job *Job, pr
 	if proposal.RelayIndex = uint16(relayIndex); !hasRelay {
 		proposal.RelayIndex = NoRelay
 	}
-	// A replica of the device's owner is the relay, so a home without a free slot only relays.
+	// A replica of the device's owner is the relay, so a chosen relay without a free slot only relays.
 	if !hasRelay || job.Uplink.HasHome && !canRunAtRelay(own, &own.Workers[relayIndex], job) {
 		ranks[job.DeviceOwner] = max(ranks[job.DeviceOwner], unusable-1)
 	}

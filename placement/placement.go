@@ -37,7 +37,7 @@ type Job struct {
 
 // Uplink is what a device says about its way to the workers.
 type Uplink struct {
-	// HomeIndex, if HasHome, is the worker of the device's owner to which it is already uploading. The built-in policies ignore the other fields.
+	// HomeIndex, if HasHome, is the relay that the device has chosen. The built-in policies ignore the other fields.
 	HasHome     bool   `json:"has_home"`
 	HomeIndex   uint16 `json:"home_index"`
 	RoundTripMs uint16 `json:"round_trip_ms"`

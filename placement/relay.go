@@ -14,7 +14,7 @@ const (
 	positionJitter = 1 << 25
 )
 
-// chooseRelay returns the device's home if that can relay, and otherwise the next worker in turn.
+// chooseRelay returns the relay that the device has chosen if that can relay, and otherwise the next worker in turn.
 func (p *loadAwarePolicy) chooseRelay(random *rand.Rand, own *OwnerView, job *Job) (index int, found bool) {
 	if home := int(job.Uplink.HomeIndex); job.Uplink.HasHome && home < len(own.Workers) && own.Workers[home].canRelay() {
 		return home, true

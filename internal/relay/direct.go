@@ -70,7 +70,7 @@ func (r *Relay) SetDelegations(delegations *relayprotocol.Delegations) {
 func (r *Relay) listNonces(j *job) (nonces []record.Nonce) {
 	pass := r.carriers.proofDelay.mean
 	isFaster := pass-r.certifier.delay.mean >= max(minDirectGain, pass/minGainDivisor) || pass >= minDirectGain && j.serial%directProbeInterval == 0
-	if policy := r.certifier.policy; policy == DirectNever || policy == DirectIfFaster && !isFaster || len(j.runs) != record.VoteQuorum || r.getSpareCount(j) > 0 {
+	if policy := r.certifier.policy; policy == DirectNever || policy == DirectIfFaster && !isFaster || len(j.runs) != record.VoteQuorum || r.getExtraReplicaCount(j) > 0 {
 		return nil
 	}
 	for _, bound := range j.runs {

@@ -126,7 +126,7 @@ func (j *job) countMatchingVotes() (leadingCount int) {
 func (r *Relay) startHedges(j *job) {
 	addedCount := j.countRuns(func(open *run) bool { return !open.isShadow }) - record.VoteQuorum
 	neededCount := record.VoteQuorum - j.countRuns(func(open *run) bool { return open.hasVoted || !open.isLate && !open.isDoubtful })
-	count := min(max(neededCount, r.getSpareCount(j)-addedCount), payload.MaxHedgesPerJob-addedCount)
+	count := min(max(neededCount, r.getExtraReplicaCount(j)-addedCount), payload.MaxHedgesPerJob-addedCount)
 	// Once the device has left, the votes may go to its next relay.
 	if count <= 0 || j.inputAt == 0 || j.Subscriber.Link == nil {
 		j.hedgeRetryAt = 0
@@ -154,7 +154,7 @@ func (j *job) hasLostRun() bool {
 
 // logHedge follows the acceptance of a further run.
 func (r *Relay) logHedge(j *job, added *run) {
-	if j.hedges = append(j.hedges, payload.Hedge{RequestDigest: j.RequestDigest, Worker: added.Worker}); len(j.hedges) > r.getSpareCount(j) {
+	if j.hedges = append(j.hedges, payload.Hedge{RequestDigest: j.RequestDigest, Worker: added.Worker}); len(j.hedges) > r.getExtraReplicaCount(j) {
 		r.hedger.debt++
 		r.stats.Hedges++
 	}

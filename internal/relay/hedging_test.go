@@ -167,7 +167,7 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 
 func TestSpareRunsHideAWithheldVote(t *testing.T) {
 	p := newPort(t, 1)
-	p.relay.SpareCount, p.getWorker = 2, func(id record.WorkerID) workerModel { return workerModel{withholdsVotes: isLiar(id)} }
+	p.relay.ExtraReplicaCount, p.getWorker = 2, func(id record.WorkerID) workerModel { return workerModel{withholdsVotes: isLiar(id)} }
 	p.submitSteadily(jobCount)
 	require.Less(t, p.runUntilIdle()[jobCount-1], maxTimelyLatency)
 	require.Zero(t, p.relay.GetStats().Hedges)

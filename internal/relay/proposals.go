@@ -35,7 +35,7 @@ type proposal struct {
 
 // SetPlacement takes the own seat's settings.
 func (r *Relay) SetPlacement(settings *relayprotocol.PlacementSettings) {
-	r.SpareCount, r.proposer = int(settings.ExtraReplicas), proposer{timeBudget: time.Duration(settings.TimeBudgetUs) * time.Microsecond}
+	r.ExtraReplicaCount, r.proposer = int(settings.ExtraReplicas), proposer{timeBudget: time.Duration(settings.TimeBudgetUs) * time.Microsecond}
 }
 
 // getProposalTimeout allows for the call that is in progress at the seat, the job's own, and the way there and back.
@@ -99,10 +99,10 @@ func (r *Relay) addProposedRuns(j *job, runCount int, mayQueue bool) {
 	}
 }
 
-// getSpareCount returns how many of the hedges of j start at once.
-func (r *Relay) getSpareCount(j *job) int {
+// getExtraReplicaCount returns how many of the hedges of j start at once.
+func (r *Relay) getExtraReplicaCount(j *job) int {
 	if j.proposal.isReceived {
 		return min(max(len(j.proposal.replicas)-record.VoteQuorum, 0), placement.MaxExtraReplicas)
 	}
-	return r.SpareCount
+	return r.ExtraReplicaCount
 }

@@ -57,9 +57,9 @@ type Submission struct {
 type Relay struct {
 	// Directory is the caller's to update.
 	Directory Directory
-	// Policy proposes the replicas. The first SpareCount hedges of each job start at once.
-	Policy     placement.Policy
-	SpareCount int
+	// Policy proposes the replicas. The first ExtraReplicaCount hedges of each job start at once.
+	Policy            placement.Policy
+	ExtraReplicaCount int
 
 	effectQueue
 	now   time.Duration

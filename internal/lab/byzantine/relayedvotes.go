@@ -26,8 +26,8 @@ const (
 type relayedVote struct {
 	relay   record.Endpoint
 	request record.Request
-	// isSpare is whether the run was added to the job's first ones.
-	isSpare bool
+	// isAdded is whether the run was added to the job's first ones.
+	isAdded bool
 	// isOverstated is whether the worker has claimed overstatedWaitMs, which the vote is then to use.
 	isOverstated bool
 	vote         payload.Vote
@@ -37,7 +37,7 @@ type relayedVote struct {
 func (m *relayedVote) Code(c *codec.Codec) {
 	m.relay.Code(c)
 	m.request.Code(c)
-	c.Bool(&m.isSpare)
+	c.Bool(&m.isAdded)
 	c.Bool(&m.isOverstated)
 	m.vote.Code(c)
 }
@@ -66,7 +66,7 @@ func (r *voteRewriter) serveWorker(_ context.Context, conn *transport.Conn) {
 	conn.GetLease().Authenticate(transport.AccountExempt)
 	receiveRelayedVotes(conn, func(message *relayedVote) {
 		r.mutex.Lock()
-		task := r.describeTaskLocked(&message.request, message.isSpare)
+		task := r.describeTaskLocked(&message.request, message.isAdded)
 		r.mutex.Unlock()
 		task.isRelayed = true
 		returnVote := func(vote payload.Vote) {

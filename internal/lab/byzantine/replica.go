@@ -30,7 +30,7 @@ const falseFull, falseHeld, falseInput = "full", "held", "has_input"
 type receivedOffer struct {
 	request    *record.Request
 	relayKey   record.PublicKey
-	isSpare    bool
+	isAdded    bool
 	receivedAt time.Time
 }
 
@@ -173,7 +173,7 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 		if slices.ContainsFunc(r.voteBehaviors, (*behavior).isActive) {
 			offer, found := r.offers.findValue(message.RequestDigest)
 			_, isOverstated := r.overstatedJobs.findValue(message.RequestDigest)
-			return !found || !r.votes.submitVote(&relayedVote{*peer, *offer.request, offer.isSpare, isOverstated, *message.Vote})
+			return !found || !r.votes.submitVote(&relayedVote{*peer, *offer.request, offer.isAdded, isOverstated, *message.Vote})
 		}
 	}
 	return true

@@ -38,7 +38,7 @@ type trackedTask struct {
 	deviceOwner record.Owner
 	// delay is the most that the vote can be late without a hedge or a penalty.
 	delay             time.Duration
-	isCostly, isSpare bool
+	isCostly, isAdded bool
 	// isRelayed is whether the vote goes to a relay, and not through this seat.
 	isRelayed bool
 }
@@ -125,11 +125,11 @@ func (r *voteRewriter) trackTasks(result *scheduler.Result) {
 	})
 }
 
-func (r *voteRewriter) describeTaskLocked(request *record.Request, isSpare bool) trackedTask {
+func (r *voteRewriter) describeTaskLocked(request *record.Request, isAdded bool) trackedTask {
 	deviceOwner := request.JobID.Device.Owner
 	return trackedTask{
 		deviceOwner: deviceOwner, delay: chooseVoteDelay(request.CostMs),
-		isCostly: r.withholdCostly.isConfigured() && r.costs.isCostly(request.CostMs, getJobKey(request.InputDigest)), isSpare: isSpare,
+		isCostly: r.withholdCostly.isConfigured() && r.costs.isCostly(request.CostMs, getJobKey(request.InputDigest)), isAdded: isAdded,
 	}
 }
 
@@ -192,7 +192,7 @@ func (r *voteRewriter) withholdVote(run event, task trackedTask, requestDigest r
 	switch isProbe := task.deviceOwner == r.seat.Owner; {
 	case r.withhold.findFault(run) != nil:
 		task.countEffect(r.withhold)
-	case !task.isSpare && r.withholdUnlessSpare.findFault(run) != nil:
+	case !task.isAdded && r.withholdUnlessSpare.findFault(run) != nil:
 		task.countEffect(r.withholdUnlessSpare)
 	case task.isCostly && r.withholdCostly.findFault(run) != nil:
 		task.countEffect(r.withholdCostly)
