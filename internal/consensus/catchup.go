@@ -123,7 +123,7 @@ func (c *Core) requestRange(aheadPeers seatSet) {
 		return
 	}
 	// A restricted peer's response would wait behind its junk.
-	if unrestricted := candidates & c.selectPeers(func(other *peer) bool { return now >= other.restrictedUntil }); unrestricted != 0 && !c.needsRestrictedPeers() {
+	if unrestricted := candidates &^ c.getRestrictedAuthors(); unrestricted != 0 && !c.needsRestrictedPeers() {
 		candidates = unrestricted
 	}
 	state.choosePeer(candidates)

@@ -227,7 +227,7 @@ func (c *Core) NotifyPayload() { c.hasPayload = true }
 // SetJobsOpen selects the faster heartbeat.
 func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
 
-// SetNeedsAllAuthors makes the seat link restricted authors and equivocators too. Their rates stay limited.
+// SetNeedsAllAuthors makes the seat link flooding authors and equivocators too. Their rates stay limited.
 func (c *Core) SetNeedsAllAuthors(isNeeded bool) { c.needsAllAuthors = isNeeded }
 
 // SetMinRoundDuration replaces Config.MinRoundDuration, within its range.

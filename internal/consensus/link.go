@@ -20,6 +20,18 @@ func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
 	return unlinked
 }
 
+func (c *Core) getRestrictedAuthors() seatSet {
+	return c.selectPeers(func(other *peer) bool { return c.now.Monotonic < other.restrictedUntil })
+}
+
+// getDeferredAuthors returns the peers whose blocks become parents a round late, unless a quorum needs them sooner. Nobody waits for them.
+func (c *Core) getDeferredAuthors() seatSet {
+	if c.pacer.stallTimeout > 0 {
+		return 0
+	}
+	return c.getRestrictedAuthors()
+}
+
 // getAvoidedAuthors returns the peers whose blocks of round should not be parents in the next round.
 // The liveness argument needs every honest leader supported, so while the log is stalled only overdue
 // history counts. That runs out, since no further round becomes overdue.
@@ -71,7 +83,7 @@ func (c *Core) getOverdueAuthors(round uint64) (authors seatSet) {
 func (c *Core) chooseParents(round uint64) []record.BlockReference {
 	previousRound := round - 1
 	authors := c.dag.getLinkableAuthors(previousRound)
-	linked := authors &^ c.getAvoidedAuthors(previousRound)
+	linked := authors &^ c.getAvoidedAuthors(previousRound) &^ c.getDeferredAuthors()
 	unlinked := c.getUnlinkedAuthors(previousRound)
 	for !linked.isQuorum() && linked != authors {
 		candidates := authors &^ linked

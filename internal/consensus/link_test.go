@@ -9,13 +9,20 @@ import (
 
 const unlinkedRoundCount = 20
 
-// startWithUnlinkedHistory returns a seat whose peers f and g are restricted, and have made a block in each
+// restrictAsFlooding makes f and g exceed their restricted rate for duration.
+func restrictAsFlooding(d *driver, duration time.Duration) {
+	for _, author := range parseAuthors("fg") {
+		d.RestrictAuthor(author, duration)
+		d.peers[author].floodingUntil = d.peers[author].restrictedUntil
+	}
+}
+
+// startWithUnlinkedHistory returns a seat whose peers f and g flood, and have made a block in each
 // of unlinkedRoundCount rounds that no other seat links. All but e have also made their next one.
 func startWithUnlinkedHistory(t *testing.T) (*driver, *dagBuilder) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()
-	d.RestrictAuthor(5, MinRestriction)
-	d.RestrictAuthor(6, MinRestriction)
+	restrictAsFlooding(d, MinRestriction)
 	d.stream(b.addRounds(1, 1, "fg")...)
 	for round := uint64(1); round <= unlinkedRoundCount; round++ {
 		d.follow(b, "bcde", true)
@@ -35,7 +42,7 @@ func requirePromptParents(t *testing.T, d *driver, b *dagBuilder, expected strin
 	require.Equal(t, expected, formatParents(d.getNewestProposal()))
 }
 
-func TestPeerThatLinksRestrictedAuthorsIsPreferredToThem(t *testing.T) {
+func TestPeerThatLinksFloodingAuthorsIsPreferredToThem(t *testing.T) {
 	d, b := startWithUnlinkedHistory(t)
 	d.stream(b.addBlock(unlinkedRoundCount+1, 4, b.listReferences(unlinkedRoundCount, "abcdefg"), nil))
 	requirePromptParents(t, d, b, "a21 b21 c21 d21 e21")
@@ -48,12 +55,11 @@ func TestOverdueHistoryIsLinkedAtOnceIfNoOtherBlockCanCome(t *testing.T) {
 	requirePromptParents(t, d, b, "a21 b21 c21 d21 e20 f21")
 }
 
-func TestRestrictedAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) {
+func TestFloodingAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) {
 	b := newBuilder(oneLeader)
 	d := newDriver(t, oneLeader, 0).start().resume()
 	d.follow(b, "bcdefg", true)
-	d.RestrictAuthor(5, MinRestriction)
-	d.RestrictAuthor(6, MinRestriction)
+	restrictAsFlooding(d, MinRestriction)
 	d.config.MinRoundDuration, d.hasPayload = 0, true
 	own := d.getNewestProposal()
 	round := own.Header.Round
@@ -67,19 +73,30 @@ func TestRestrictedAuthorIsNotLinkedWhileATimelyPeerIsBrieflyLate(t *testing.T) 
 	require.NotSame(t, own, d.getNewestProposal(), "the wait is bounded")
 }
 
-// startWithExpiredRestriction returns a seat whose peers f and g were restricted for roundCount rounds.
+func TestRestrictedAuthorWithinItsRateIsLinkedARoundLate(t *testing.T) {
+	b := newBuilder(oneLeader)
+	d := newDriver(t, oneLeader, 0).start().resume()
+	d.RestrictAuthor(5, MinRestriction)
+	d.RestrictAuthor(6, MinRestriction)
+	d.stream(b.addRounds(1, 1, "fg")...)
+	for range unlinkedRoundCount {
+		followWithUnlinkedPeers(d, b)
+	}
+	require.Equal(t, "a20 b20 c20 d20 e20 f19 g19", formatParents(d.getNewestProposal()))
+	require.Zero(t, d.GetStats().SharedBlocks)
+}
+
+// startWithExpiredRestriction returns a seat whose peers f and g flooded for roundCount rounds.
 func startWithExpiredRestriction(t *testing.T, roundCount uint64) (*driver, *dagBuilder) {
 	b := newBuilder(newConsortium(1))
 	b.consortium.Manifest.GCDepthRounds = 1000
 	d := newDriver(t, b.consortium, 0).start().resume()
-	d.RestrictAuthor(5, time.Hour)
-	d.RestrictAuthor(6, time.Hour)
+	restrictAsFlooding(d, time.Hour)
 	d.stream(b.addRounds(1, 1, "fg")...)
 	for range roundCount {
 		followWithUnlinkedPeers(d, b)
 	}
-	d.RestrictAuthor(5, 0)
-	d.RestrictAuthor(6, 0)
+	restrictAsFlooding(d, 0)
 	return d, b
 }
 

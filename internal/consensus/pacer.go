@@ -21,8 +21,10 @@ const (
 
 	minLeaderTimeout = 2 * time.Millisecond
 	maxLeaderTimeout = time.Second
-	// unlinkedTimeoutFactor lengthens the wait for a timely peer if the alternative is a block of a faulty
-	// author. Other seats throttle that author, and would have to fetch its history.
+	// restrictedTimeoutFactor lengthens the wait for a timely leader if the alternative is a block of a restricted author.
+	restrictedTimeoutFactor = 2
+	// unlinkedTimeoutFactor lengthens the wait for a timely peer if the alternative is a block of an unlinked
+	// author, whose history other seats would have to fetch.
 	unlinkedTimeoutFactor = 12
 
 	// waitCostFactor limits the waits for one leader to a 16th of all time. A fixed timeout alone
@@ -110,10 +112,7 @@ func (c *Core) isRoundDue(round uint64) bool {
 		return false
 	}
 	leaders, shouldWait := c.findAwaitedLeaders(round - 1)
-	timeout := max(pacer.leaderTimeout, pacer.stallTimeout)
-	if pacer.stallTimeout == 0 && !(c.dag.getLinkableAuthors(round-1) &^ c.getUnlinkedAuthors(round-1)).isQuorum() {
-		timeout = min(unlinkedTimeoutFactor*timeout, maxLeaderTimeout)
-	}
+	timeout := c.computeParentTimeout(round - 1)
 	if pacer.wasLogIdle {
 		timeout += pacer.responseTimeout / 2
 	}
@@ -131,6 +130,18 @@ func (c *Core) isRoundDue(round uint64) bool {
 		c.stats.LeaderTimeouts++
 	}
 	return true
+}
+
+// computeParentTimeout returns how long the seat waits for further blocks of round, which has a quorum.
+func (c *Core) computeParentTimeout(round uint64) time.Duration {
+	switch linked := c.dag.getLinkableAuthors(round) &^ c.getUnlinkedAuthors(round); {
+	case c.pacer.stallTimeout > 0:
+	case !linked.isQuorum():
+		return min(unlinkedTimeoutFactor*c.pacer.leaderTimeout, maxLeaderTimeout)
+	case !(linked &^ c.getRestrictedAuthors()).isQuorum():
+		return min(restrictedTimeoutFactor*c.pacer.leaderTimeout, maxLeaderTimeout)
+	}
+	return max(c.pacer.leaderTimeout, c.pacer.stallTimeout)
 }
 
 // computeOverdueDeadline returns until when the seat waits for a block of round that would spare it
@@ -172,9 +183,9 @@ func (c *Core) hasUndeliveredPayload() bool { return c.undeliveredBytes != [reco
 // findAwaitedLeaders reports whether more blocks of round, which has a quorum, are worth a wait, and
 // which leaders the wait is charged to.
 func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait bool) {
-	avoided := c.getAvoidedAuthors(round)
-	present := c.dag.getLinkableAuthors(round) &^ avoided
-	expected := c.getTimelyAuthors(round) &^ avoided &^ present
+	avoided, deferred := c.getAvoidedAuthors(round), c.getDeferredAuthors()
+	usable := c.dag.getLinkableAuthors(round) &^ avoided
+	present, expected := usable&^deferred, c.getTimelyAuthors(round)&^avoided&^deferred&^usable
 	if expected == 0 || round == 0 {
 		return 0, false
 	}
@@ -187,12 +198,14 @@ func (c *Core) findAwaitedLeaders(round uint64) (leaders seatSet, shouldWait boo
 			}
 		}
 	}
+	// A deferred author replaces a demoted peer at once, but not a leader, which would then be demoted for mere jitter.
+	lacksQuorum := !usable.isQuorum() || !present.isQuorum() && leaders != 0
 	for leader := range leaders.all() {
 		if c.pacer.stallTimeout == 0 && !c.pacer.hasWaitBudget(c.now.Monotonic, leader) {
 			leaders.remove(leader)
 		}
 	}
-	return leaders, leaders != 0 || !present.isQuorum()
+	return leaders, leaders != 0 || lacksQuorum
 }
 
 // getTimelyAuthors returns the peers whose missing block of round can be expected soon.

@@ -47,8 +47,8 @@ const restrictedCostFactor = 32
 // MinRestriction is the duration of an author's first restriction.
 const MinRestriction = 20 * time.Second
 
-// RestrictAuthor cuts a peer's byte rate for duration, and links its blocks only if a quorum needs
-// them. The application calls it for a peer whose payloads show it to be faulty.
+// RestrictAuthor cuts a peer's byte rate for duration, and links its blocks a round late unless a quorum needs
+// them sooner. The application calls it for a peer whose payloads show it to be faulty.
 func (c *Core) RestrictAuthor(author record.Owner, duration time.Duration) {
 	c.peers[author].restrictedUntil, c.peers[author].restriction = c.now.Monotonic+duration, duration
 }
@@ -73,8 +73,10 @@ func (c *Core) chargeAuthor(seat record.Owner, byteCount int) {
 	}
 }
 
+// isThrottled reports whether other seats probably pause this author's stream. A restriction alone is no reason to leave its blocks
+// out: two such authors would then let the slowest other seat pace every round (journal/slow-fifth-seat.md).
 func (p *peer) isThrottled(now time.Duration) bool {
-	return now < p.restrictedUntil || p.authorBucket.isInDebt(now)
+	return now < p.floodingUntil || p.authorBucket.isInDebt(now)
 }
 
 func newPeer(limits *Limits) peer {

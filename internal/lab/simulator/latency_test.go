@@ -58,6 +58,8 @@ type orderModel struct {
 	maxSpikeDelay time.Duration
 	// stutteringOwners are honest, and run for stutterRunDuration in each stutterPeriod. They get no requests.
 	stutteringOwners []record.Owner
+	// areFaultyRestricted makes the honest seats restrict the faulty ones, as after a junk entry of each.
+	areFaultyRestricted bool
 
 	submitTimes    []time.Duration
 	commitCounts   []int
@@ -172,6 +174,11 @@ func (m *orderModel) startFaults(s *simulation) {
 		s.schedule(time.Duration(owner)*stutterPeriod/record.OwnerCount, func() { startStutter(s.nodes[owner]) })
 	}
 	for _, owner := range m.faultyOwners {
+		for _, member := range s.nodes {
+			if m.areFaultyRestricted && !slices.Contains(m.faultyOwners[:], member.owner) {
+				member.process.core.RestrictAuthor(owner, time.Hour)
+			}
+		}
 		switch faulty := s.nodes[owner]; m.fault {
 		case faultKilled:
 			// The peers see no closed connection, as after a power loss.
@@ -236,6 +243,18 @@ func TestRequestWaitsForOnePauseOfTheFifthHonestSeat(t *testing.T) {
 			require.Less(t, model.getPercentileMs(99), float64((stutterPeriod + stutterRunDuration).Milliseconds()))
 		})
 	}
+}
+
+func TestSlowSeatDoesNotPaceTheLogBesideTwoRestrictedOnes(t *testing.T) {
+	links := loopback
+	links.minRoundDuration = 6 * time.Millisecond
+	model := orderModel{
+		environment: links, leaderCount: manifest.DefaultLeadersPerRound, fault: BehaviorCorrect, faultyOwners: [2]record.Owner{1, 5},
+		areFaultyRestricted: true, stutteringOwners: []record.Owner{3},
+	}
+	require.Empty(t, model.run(0).checker.violations)
+	require.NotContains(t, model.commitCounts, 0)
+	require.Less(t, model.getPercentileMs(90), float64((stutterPeriod / 2).Milliseconds()), "requests wait for the pauses of the slow seat")
 }
 
 var modelFaults = []Behavior{

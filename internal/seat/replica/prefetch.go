@@ -12,14 +12,15 @@ import (
 const prefetchBurstBytes = 256 << 10
 
 // A busy author may run ahead by a further creditedCommitCount of its deliveries, up to maxCreditBytes.
-// Otherwise a brief stall stops the checks of its blocks, and every seat must then do them in its commit.
+// Otherwise a slow log stops the checks of its blocks, and every seat must then do them in its commit, which slows the log further.
+// An honest author has no more requests undelivered than maxCreditBytes.
 const (
 	creditedCommitCount = 16
-	maxCreditBytes      = consensus.MaxPayloadBytes
+	maxCreditBytes      = 8 * consensus.MaxPayloadBytes
 )
 
 // prefetchLimiter bounds the signatures that are checked ahead of their commit. The scheduler's budget
-// alone does not: it is charged at delivery, and the blocks of a restricted author are never delivered.
+// alone does not: it is charged at delivery, and the blocks of a flooding author are never delivered.
 // What it skips is checked by the commit, if the budget allows. It is safe for concurrent use.
 type prefetchLimiter struct {
 	authors [record.OwnerCount]struct {

@@ -25,3 +25,18 @@ func TestPrefetchStaysCloseToDeliveries(t *testing.T) {
 	require.True(t, limiter.admitBlock(large).Votes, "a delivery widens the limit")
 	require.Zero(t, limiter.admitBlock(small))
 }
+
+// 5,000 jobs/s give blocks of 384 KiB if a round takes 100 ms.
+func TestBusyAuthorIsCheckedAheadOfASlowLog(t *testing.T) {
+	const undeliveredCount = 8
+	var limiter prefetchLimiter
+	block := &consensus.Block{Payload: make([]byte, 384<<10)}
+	deliver := func() { limiter.addCommit(&consensus.Commit{Blocks: []*consensus.Block{block}}) }
+	for range creditedCommitCount {
+		limiter.admitBlock(block)
+		deliver()
+	}
+	for range undeliveredCount {
+		require.True(t, limiter.admitBlock(block).Votes)
+	}
+}
