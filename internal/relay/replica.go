@@ -149,21 +149,17 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 // isOvercommitted reports whether a run of request could make an accepted one miss its deadline, even if it would itself start at once.
 // A short run ignores the classes that it preempts, so no other owner's flood gets it refused.
 func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bool {
-	directory, cost := &p.relay.Directory, getCost(request)
-	class, limit := directory.GetPriority(request.JobID.Device.Owner).Class, max(maxBacklog-cost, minBacklog)
+	owner, cost := request.JobID.Device.Owner, getCost(request)
+	class, limit := p.relay.Directory.GetPriority(owner).Class, max(maxBacklog-cost, minBacklog)
 	if class == priority.Guaranteed {
 		limit *= 2
 	}
 	if cost >= maxBacklog {
 		class = max(class, priority.BestEffort)
 	}
-	var total ownerRuns
-	for owner, counts := range p.owners {
-		if directory.GetPriority(record.Owner(owner)).Class <= class {
-			total.pendingCount, total.pendingCost = total.pendingCount+counts.pendingCount, total.pendingCost+counts.pendingCost
-		}
-	}
-	return p.slots.ExceedsBacklog(now, class, cost, total.pendingCount, total.pendingCost, limit)
+	// The pending runs of other owners do not count, since an offer without an input costs its relay nothing.
+	own := &p.owners[owner]
+	return p.slots.ExceedsBacklog(now, class, cost, own.pendingCount, own.pendingCost, limit)
 }
 
 // hasCredit is false for a penalized owner, most of whose requests the log may refuse.
