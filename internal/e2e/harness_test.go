@@ -165,8 +165,12 @@ type commandResult struct {
 
 // runCommand runs the binary in directory. It may be called from any goroutine.
 func runCommand(ctx context.Context, directory string, arguments ...string) commandResult {
+	return runBinary(ctx, directory, executable, arguments...)
+}
+
+func runBinary(ctx context.Context, directory, binaryPath string, arguments ...string) commandResult {
 	var stdout, stderr strings.Builder
-	command := exec.CommandContext(ctx, executable, arguments...)
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		return commandResult{-1, "", err.Error()}

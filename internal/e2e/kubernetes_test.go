@@ -119,7 +119,7 @@ func (n *namespace) postJob(ctx context.Context, owner *testOwner, token string)
 
 func TestSevenOwnersRunFromTheKubernetesManifests(t *testing.T) {
 	ctx := beginClusterTest(t)
-	owners, sharedDirectory := initOwners(ctx, t), createSharedDirectory(t)
+	owners, sharedDirectory := initOwners(ctx, t, executable), createSharedDirectory(t)
 	agreeOnManifest(t, owners)
 	var seats, workers []*pod
 	for _, owner := range owners {

@@ -39,7 +39,11 @@ const offlineRootKey = "offline.key"
 
 // startPort gives each owner a seat, a worker and the device gate.
 func startPort(ctx context.Context, t *testing.T) *testPort {
-	p := &testPort{t: t, ctx: ctx, owners: initOwners(ctx, t)}
+	return startPortOfBuild(ctx, t, executable)
+}
+
+func startPortOfBuild(ctx context.Context, t *testing.T, binaryPath string) *testPort {
+	p := &testPort{t: t, ctx: ctx, owners: initOwners(ctx, t, binaryPath)}
 	for _, owner := range p.owners {
 		require.NoError(t, os.Link(owner.getPath("root.key"), owner.getPath(offlineRootKey)))
 	}
@@ -48,7 +52,7 @@ func startPort(ctx context.Context, t *testing.T) *testPort {
 		owner.run(0, "seat init --config seat.toml")
 	}
 	for _, owner := range p.owners {
-		owner.startSeat(executable)
+		owner.startSeat(binaryPath)
 	}
 	for _, owner := range p.owners {
 		owner.startWorker()

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -22,6 +23,8 @@ type testOwner struct {
 	ctx       context.Context
 	name      string
 	directory string
+	// binaryPath is empty for this build.
+	binaryPath string
 	// workerAddress is where the owner's one worker listens.
 	workerAddress   string
 	workerDirectory string
@@ -32,11 +35,11 @@ type testOwner struct {
 func (o *testOwner) run(expectedExitCode int, format string, arguments ...any) commandResult {
 	o.t.Helper()
 	argv := strings.Fields(fmt.Sprintf(format, arguments...))
-	result := runCommand(o.ctx, o.directory, argv...)
+	result := runBinary(o.ctx, o.directory, cmp.Or(o.binaryPath, executable), argv...)
 	for deadline := time.Now().Add(maxEpochStartTime); expectedExitCode == 0 && o.isRefusedAfterAmendment(result) && time.Now().Before(deadline); {
 		o.t.Logf("repeating %v after: %s", argv, result.stderr)
 		time.Sleep(10 * pollInterval)
-		result = runCommand(o.ctx, o.directory, argv...)
+		result = runBinary(o.ctx, o.directory, cmp.Or(o.binaryPath, executable), argv...)
 	}
 	return result.requireExitCode(o.t, expectedExitCode)
 }
@@ -54,7 +57,7 @@ func (o *testOwner) isRefusedAfterAmendment(result commandResult) bool {
 }
 
 func (o *testOwner) start(commandLine string) *backgroundProcess {
-	return startBackground(o.ctx, o.t, o.directory, append([]string{executable}, strings.Fields(commandLine)...)...)
+	return startBackground(o.ctx, o.t, o.directory, append([]string{cmp.Or(o.binaryPath, executable)}, strings.Fields(commandLine)...)...)
 }
 
 func (o *testOwner) writeFile(name string, content []byte) {
@@ -69,13 +72,13 @@ func (o *testOwner) sendFile(name string, recipient *testOwner, newName string) 
 }
 
 // initOwners runs owner init for seven owners.
-func initOwners(ctx context.Context, t *testing.T) (owners []*testOwner) {
+func initOwners(ctx context.Context, t *testing.T, binaryPath string) (owners []*testOwner) {
 	reservation, err := localcluster.ReservePorts(3 * record.OwnerCount)
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
 	for index, name := range []string{"terminal-a", "terminal-b", "customs", "line-north", "line-south", "haulers", "port"} {
 		addresses := reservation.Addresses[3*index:]
-		owner := &testOwner{t: t, ctx: ctx, name: name, directory: t.TempDir(), workerAddress: addresses[2]}
+		owner := &testOwner{t: t, ctx: ctx, name: name, directory: t.TempDir(), binaryPath: binaryPath, workerAddress: addresses[2]}
 		owner.run(0, "owner init --directory . --name %s --seat-address %s --operator-address %s --worker-network 127.0.0.0/8 --slots 2 --max-devices 3000",
 			name, addresses[0], addresses[1])
 		owners = append(owners, owner)
@@ -119,7 +122,7 @@ func (o *testOwner) startWorker() {
 }
 
 func TestSevenOwnersSetUpOperateAndRecover(t *testing.T) {
-	owners := initOwners(beginClusterTest(t), t)
+	owners := initOwners(beginClusterTest(t), t, executable)
 	agreeOnManifest(t, owners)
 	for _, owner := range owners {
 		owner.run(0, "seat init --config seat.toml")
