@@ -9,7 +9,7 @@ PYTHON_TOOLS := $(PYTHON_ENVIRONMENT)/bin
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...
 
-.PHONY: test test-planted test-model test-rules test-race fuzz lint generate release
+.PHONY: test test-planted test-model test-rules test-race test-race-fake-time test-race-real-time fuzz lint generate release
 
 # Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
 test: js/node_modules $(PYTHON_ENVIRONMENT)
@@ -34,13 +34,15 @@ test-rules:
 # By default the race detector remaps its shadow memory for each large allocation, and in a virtual machine the page
 # faults then cost more than the tests. Under testing/synctest, Go 1.26's detector can crash if two threads start an
 # expired timer at once, so only those tests get one thread. LARGE_TEST moves too many bytes for the detector.
-test-race: export GORACE := clear_shadow_mmap_threshold=4000000000
-test-race: LARGE_TEST := TestLargePrivateChainDoesNotHaltTheEngines
-test-race: FAKE_TIME_ENGINE_TESTS := TestIdleRoundTakesOneSync|TestPrefetchesStayNearTheApplier
-test-race: FAKE_TIME_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(RACE_PACKAGES) | awk '/ .*(synctest|workertest)/ { print $$1 }')
-test-race:
-	scripts/test-race-batches $(FAKE_TIME_PACKAGES)
+test-race-%: export GORACE := clear_shadow_mmap_threshold=4000000000
+test-race-%: LARGE_TEST := TestLargePrivateChainDoesNotHaltTheEngines
+test-race-%: FAKE_TIME_ENGINE_TESTS := TestIdleRoundTakesOneSync|TestPrefetchesStayNearTheApplier
+test-race-%: FAKE_TIME_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(RACE_PACKAGES) | awk '/ .*(synctest|workertest)/ { print $$1 }')
+test-race: test-race-fake-time test-race-real-time
+test-race-fake-time:
+	scripts/test-race-processes $(FAKE_TIME_PACKAGES)
 	go test -race -timeout 30m -cpu 1 -parallel 1 -run '$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine
+test-race-real-time:
 	go test -race -timeout 30m -skip '$(LARGE_TEST)|$(FAKE_TIME_ENGINE_TESTS)' ./internal/engine/... \
 		$(filter-out $(FAKE_TIME_PACKAGES),$(shell go list $(RACE_PACKAGES)))
 
