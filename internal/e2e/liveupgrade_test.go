@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,23 +90,24 @@ func waitForCertificates(devices ...*loadedDevice) {
 	}
 }
 
-// waitForStatus polls `tallyport status`.
-func (o *testOwner) waitForStatus(isExpected func(client.Status) bool) {
-	o.t.Helper()
-	waitUntil(o.ctx, o.t, func() error {
-		var status client.Status
-		output := o.run(0, "status --manifest consortium.toml --json").stdout
-		if require.NoError(o.t, json.Unmarshal([]byte(output), &status)); !isExpected(status) {
-			return fmt.Errorf("unexpected status %s", output)
-		}
-		return nil
-	})
-}
+// maxDrainTime is how long the steps let the owners wait for open jobs.
+const maxDrainTime = 5 * time.Second
 
+// drainWorkers sends them SIGTERM, and returns when the steps say to enact the amendment.
 func (p *testPort) drainWorkers() {
 	for _, owner := range p.owners {
 		require.NoError(p.t, owner.worker.Process.Signal(syscall.SIGTERM))
 	}
+	deadline := time.Now().Add(maxDrainTime)
+	waitUntil(p.ctx, p.t, func() error {
+		var status client.Status
+		require.NoError(p.t, json.Unmarshal([]byte(p.owners[0].run(0, "status --manifest consortium.toml --json").stdout), &status))
+		status.Owners = slices.DeleteFunc(status.Owners, func(owner client.OwnerStatus) bool { return owner.WorkersUp == 0 })
+		if (status.OpenJobs > 0 || len(status.Owners) > 2) && time.Now().Before(deadline) {
+			return fmt.Errorf("%d jobs are open, and %d owners have workers", status.OpenJobs, len(status.Owners))
+		}
+		return nil
+	})
 }
 
 // restartWorkers waits for each worker's exit, and starts it with its owner's binary.
@@ -175,6 +178,7 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 	drafter.collectSignatures("rules.toml", p.owners[:5]...)
 	waitForCertificates(devices...)
 	if hasExceptions {
+		// No worker can replace the runs of the dead seat's worker, and the open job gets its input only in the new epoch.
 		collectOpenJob := p.startOpenJob(p.owners[4])
 		down.seat.kill()
 		p.drainWorkers()
@@ -188,7 +192,6 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 	} else {
 		p.drainWorkers()
 		p.restartWorkers()
-		drafter.waitForStatus(func(status client.Status) bool { return status.OpenJobs == 0 })
 		runBinary(ctx, offline.directory, previous.commandPath, buildSubmitArguments("gate", "--timeout", "1s", "input.csv")...).requireExitCode(t, 75)
 		drafter.run(0, "manifest submit --config seat.toml rules.toml")
 	}
@@ -266,7 +269,7 @@ func (o *testOwner) verifyInAllLanguages(paths []string) (proofs []*record.Certi
 	}
 	pythonPath := filepath.Join(cmp.Or(os.Getenv("PYTHON_ENVIRONMENT"), "../../python/.environment"), "bin/python")
 	for _, argv := range [][]string{{"node", "testdata/verify.mjs"}, {"env", "PYTHONPATH=../../python/src", pythonPath, "testdata/verify.py"}} {
-		output, err := exec.CommandContext(o.ctx, argv[0], append(append(argv[1:], manifestPath), paths...)...).CombinedOutput()
+		output, err := exec.CommandContext(o.t.Context(), argv[0], append(append(argv[1:], manifestPath), paths...)...).CombinedOutput()
 		require.NoError(o.t, err, "%s", output)
 		require.Equal(o.t, strings.Repeat("certified\n", len(paths)), string(output))
 	}
