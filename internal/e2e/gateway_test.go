@@ -84,12 +84,20 @@ func TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed(t *testing.T) {
 	cursor := feed.FormatCursor(c.Manifest.ID(), feed.Origin)
 	startGateway("data_directory = 'new-data'\n", fmt.Sprintf("[[webhooks]]\nname = 'a'\nurl = '%s'\nreader_directory = 'reader'\nfirst_cursor = '%s'\n", receiver.URL, cursor))
 	require.Contains(t, post(http.StatusOK, "wait=2m"), "owner0/device/3")
-	for _, expected := range []string{"tallyport.feed.gap " + cursor, "tallyport.job.certified owner0/device/3"} {
+	receiveEvent := func() (event string) {
 		select {
-		case event := <-events:
-			require.Contains(t, event, expected)
+		case event = <-events:
 		case <-c.ctx.Done():
 			require.FailNow(t, "no event arrived before the timeout")
 		}
+		return event
 	}
+	// The log may advance between the seats' prunes. A gap then ends where the first five answers agree, and another follows.
+	event := receiveEvent()
+	for hasGap := true; hasGap; hasGap = strings.HasPrefix(event, "tallyport.feed.gap") {
+		require.Contains(t, event, "tallyport.feed.gap "+cursor+"..")
+		_, cursor, _ = strings.Cut(event, "..")
+		event = receiveEvent()
+	}
+	require.Contains(t, event, "tallyport.job.certified owner0/device/3")
 }

@@ -153,16 +153,20 @@ func TestRelayAvoidsWhatItsSiblingsHaveObserved(t *testing.T) {
 	require.Zero(t, p.runCounts[2]+p.runCounts[5])
 }
 
-// Every other run is late on every owner, so that no placement helps.
+// Every other run is late on every owner, so that no placement helps. The hedges that end a job soon are free, and
+// their number varies with the seed, so the limit is on the mean.
 func TestHedgesStayWithinTheirBudget(t *testing.T) {
 	const count = 5 * jobCount
-	p := newPort(t, 1)
-	p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
-		return workerModel{inputDelay: time.Duration(id.Owner) * time.Duration(p.random.IntN(3)/2) * time.Second / 4}
-	}
-	p.submitSteadily(count)
-	require.Len(t, p.runUntilIdle(), count)
-	require.InDelta(t, count/16, p.relay.GetStats().Hedges, count/16)
+	var hedgeCount float64
+	forEachSeed(t, func(p *port) {
+		p.inputBytes, p.getWorker = largeInputBytes, func(id record.WorkerID) workerModel {
+			return workerModel{inputDelay: time.Duration(id.Owner) * time.Duration(p.random.IntN(3)/2) * time.Second / 4}
+		}
+		p.submitSteadily(count)
+		require.Len(t, p.runUntilIdle(), count)
+		hedgeCount += float64(p.relay.GetStats().Hedges)
+	})
+	require.InDelta(t, count/16, hedgeCount/seedCount, count/16)
 }
 
 func TestSpareRunsHideAWithheldVote(t *testing.T) {
