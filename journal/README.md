@@ -20,7 +20,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [limits](limits.md) | Harder conditions, a power loss, 1,000 workers and real kernels on separate machines: what gives first. |
 | [device-to-relay](device-to-relay.md) | Flow control without an estimate of the uplink, and telling a stopped relay from a slow link. |
 | [epochs](epochs.md) | Changing keys, members and rules while the log runs. |
-| [upgrade](upgrade.md) | Changing the rules without a second signature for any height. |
+| [upgrade](upgrade.md) | Changing the rules without a second signature for any height, and the live upgrade from 392890d. |
 | [rule-transcripts](rule-transcripts.md) | Finding state that no snapshot holds, and changes that need a new rules version. |
 | [failure-labels](failure-labels.md) | Naming the cause of a failure without a new certificate format. |
 | **Consensus** | |

@@ -69,3 +69,37 @@ With unpatched binaries:
 | `dev` stopped directly after a job | The new build refuses with the steps, and the old build starts again. |
 | Data of 3f1d187 | Refused as a build before the first release. That build starts again. |
 | Settled data of 6c68c49 | It has f4794be's snapshot layout, and is upgraded like it. |
+
+## The live upgrade from 392890d
+
+The tests opened that release's files, and upgraded this build to a patched copy of itself. Nothing had run the release's own seats, workers and SDK against
+this build, although the votes, the certificates and the job's path have all changed since.
+
+**Method.** `TestLiveUpgradeOfThePreviousRelease` builds 392890d from the repository's history, and is skipped in a checkout that lacks it. That binary founds a
+consortium of seven separate owners and writes all configuration files. One load program is built with both SDKs. It is killed with its open jobs, and the new one takes over
+its directory: before the upgrade on most devices, and after it on one. The owners then follow the changelog. The second case adds an earlier amendment, a pinned kernel, kept inputs,
+a seat that dies just before the drain, a seat that has not staged, and an acked job that gets its input only in the new epoch.
+
+At the end, the ledger of the seat that was down must hold each queued job exactly once, certified, under the ID of its ack, with no failed or open job and no evidence.
+Each certificate that a device stored, and each that the ledger exports, must verify in Go, JavaScript and Python.
+
+```sh
+go test ./internal/e2e -run LiveUpgrade -v -upgrade-concurrency 8
+```
+
+| Found | Cause | Change |
+|---|---|---|
+| Three accepted jobs ended as `deadline_exceeded`. | One seat died 2.7 s before the drain, and its worker had runs. All other workers were draining, so none could take them. The steps said to wait until no job is open, which was the jobs' deadline. | Enact the amendment after 5 s at the latest. Open jobs cross the epoch, the old workers exit 2 s after they lose their seat, and devices upload to the new ones. |
+| The steps lacked a firewall change. This was found by reading, since loopback has no firewall. | Relays connect to every owner's seat. The release's manual opens a seat only to its own workers. | A step of its own. |
+| The changelog said both to upgrade devices first and to do so at any time, and had this release's kernel changes under 392890d too. | It referred to the earlier release's steps. | It has its own steps. |
+
+Draining the workers in stages would not help: the old seats accept jobs as long as three owners have workers, and then no fourth can take over a run.
+A job whose device goes offline between its upload and the switch still fails if one of its replicas fails too.
+
+No product code had to change. These are the mixed versions, from one run of each command:
+
+| Program | Cluster | Result |
+|---|---|---|
+| New | 392890d | `submit`, `job find`, `status`, `manifest show`, `enroll`, `audit` and `kernel test` work, and the old `verify` accepts the certificate. `job watch` and `kernel list` say that the seats are too old. |
+| 392890d | New | `status`, `enroll`, `revoke`, `ledger archive` and reads of earlier jobs work. `submit` gets its ack and no outcome; the job stays open, and the new `submit --resume` gets its certificate. Reads of new jobs exit with 75. |
+| 392890d | New files | `verify` calls a new certificate altered, and `audit verify` reports `corrupt_data`. A device directory is refused for its version. Hence the first step. |
