@@ -267,14 +267,15 @@ func (r *Relay) promoteChallenger(seat record.Owner) {
 	r.changeCarrier(seat)
 }
 
-// changeCarrier gives seat every request without an ack, so that it can take the later ones. The old carrier keeps what it has, and may still answer.
+// changeCarrier gives seat every request without an ack, so that it can take the later ones, and the acked jobs, for their extensions.
+// The old carrier keeps what it has, and may still answer.
 func (r *Relay) changeCarrier(seat record.Owner) {
 	r.carriers.current, r.carriers.changedAt, r.carriers.lead = seat, r.now, lead{}
 	if r.stats.CarrierChanges++; seat == r.carriers.own {
 		r.carriers.returnedAt = r.now
 	}
-	for _, j := range r.listJobs(func(j *job) bool { return j.proofDueAt != 0 }) {
-		if r.sendToSeat(j, seat) {
+	for _, j := range r.listJobs(func(j *job) bool { return j.isSent }) {
+		if r.sendToSeat(j, seat) && j.proofDueAt != 0 {
 			r.awaitProof(j)
 			r.updateTimer(j)
 		}

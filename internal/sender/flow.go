@@ -173,7 +173,7 @@ func (s *Sender) sendRequest(j *Job, l *Link) {
 		l.unackedCount++
 	}
 	l.usedAt = s.now
-	s.timers.schedule(&j.timer, max(j.dueAt, s.now)+s.getProbeDelay())
+	s.timers.schedule(&j.timer, s.now+s.getProbeDelay())
 	s.emit(SendRequest{l, j.tag, j, j.isAcked, j.awaitsEarlierInputs})
 }
 
@@ -220,6 +220,7 @@ func (s *Sender) HandleProgress(now time.Duration, j *Job, confirmedBytes int) (
 	j.PartlyUploadedTo, j.uploadDuration = l.Relay, max(j.uploadDuration, now-j.sentAt)
 	if s.recordProgress(l); confirmedBytes >= j.InputBytes {
 		j.deliveredAt = now
+		s.roundTrip.lowerTo(now - j.sentAt)
 		if s.endUpload(j); j.device.spreadCount > 0 {
 			s.releaseRequests(j.device)
 		}

@@ -9,14 +9,17 @@ import (
 
 // This file tells a relay that has stopped from a slow uplink and from a slow log.
 //
-// A link with an overdue job gets a ping, which a running relay answers however slow the log is. A relay that is receiving an input
-// also reports that unasked, since the ping may wait behind the input. A link that stays silent becomes a suspect, and the Sender
+// A link with an overdue job or a long run gets a ping, which a running relay answers however slow the log is. A relay that is receiving
+// an input also reports that unasked, since the ping may wait behind the input. A link that stays silent becomes a suspect, and the Sender
 // asks another server. Only if that answers first, through the same uplink, has the suspect failed.
 
 const (
 	// silenceMargin, plus two round trips, is how overdue a job is before a ping, and again how long that ping may take.
 	silenceMargin    = 60 * time.Millisecond
 	maxProbeInterval = time.Second
+	// maxUnprobedRun is the longest part of a run without a ping. A relay is usually a replica too, so a job would otherwise
+	// lose its whole cost to one that has stopped.
+	maxUnprobedRun = 150 * time.Millisecond
 	// silenceFactor allows for a suspect whose frames are larger than the answer of the other server.
 	silenceFactor = 4
 	// dialRoundTrips lie between a dial and the greeting.
@@ -49,10 +52,16 @@ type liveness struct {
 
 func (s *Sender) getProbeDelay() time.Duration { return silenceMargin + 2*s.roundTrip.get(s.now) }
 
-// handleTimer runs while the job's next proof is overdue.
+// getProbeInterval returns the time to the next expiry of the job's timer. It grows once the job is long overdue.
+func (s *Sender) getProbeInterval(j *Job) time.Duration {
+	if s.now < j.dueAt {
+		return min(j.dueAt-s.now, maxUnprobedRun) + s.getProbeDelay()
+	}
+	return max(s.getProbeDelay(), min((s.now-j.dueAt)/2, maxProbeInterval))
+}
+
 func (j *Job) handleTimer(s *Sender) {
-	l, interval := j.link, max(s.getProbeDelay(), min((s.now-j.dueAt)/2, maxProbeInterval))
-	stallAt := j.getStallTime()
+	l, interval, stallAt := j.link, s.getProbeInterval(j), j.getStallTime()
 	if s.timers.schedule(&j.timer, s.now+interval); s.now < stallAt {
 		s.timers.schedule(&j.timer, min(s.now+interval, stallAt))
 	}

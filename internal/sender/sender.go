@@ -153,7 +153,7 @@ func (s *Sender) HandleAck(now time.Duration, j *Job) {
 	} else {
 		j.link.unackedCount--
 		s.recordProgress(j.link)
-		s.timers.schedule(&j.timer, j.dueAt+s.getProbeDelay())
+		s.timers.schedule(&j.timer, now+s.getProbeInterval(j))
 	}
 	s.removeAcked(d)
 }

@@ -101,6 +101,9 @@ func (e *roundTripEstimate) addSample(now, sample time.Duration) {
 	e.raiseTo(now, sample)
 }
 
+// lowerTo takes the duration of an exchange that needs at least a round trip. The only sample may be that of a handshake on a busy machine.
+func (e *roundTripEstimate) lowerTo(limit time.Duration) { e.base = min(e.base, max(limit, 1)) }
+
 func (e *roundTripEstimate) raiseTo(now, peak time.Duration) {
 	if peak = min(peak, maxRoundTrip); peak > e.get(now) {
 		e.excess, e.peakAt = peak-e.base, now

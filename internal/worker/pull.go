@@ -18,6 +18,8 @@ const (
 	maxPullInterval = 4 * time.Second
 	// inlinePullInterval replaces that start for an inline input. No relay watches its transfer, and a held run may never get one.
 	inlinePullInterval = time.Second
+	// addedPullDelay precedes the first round of a replica that the log has added. A running relay feeds it within that time.
+	addedPullDelay = 40 * time.Millisecond
 	// An inherited task is declined after inheritedRoundCount rounds.
 	inheritedRoundCount = 3
 	// A round costs the device's owner pullPrice unless the input arrives. Time pays that debt, which may reach maxPullDebt.
@@ -51,10 +53,17 @@ func (w *worker) startPullsLocked(t *task) {
 		}
 	}
 	delay := t.pull.interval
-	if t.inherited || t.Relay == nil && isAddedReplica(t.findReplica(w.publicKey)) {
+	if t.inherited || t.Relay == nil && w.isAddedWithoutOffer(t) {
 		delay = 0 // The upload is probably over.
+	} else if w.isAddedWithoutOffer(t) {
+		delay = addedPullDelay
 	}
 	t.pull.timer = time.AfterFunc(delay, func() { w.startPullRound(t) })
+}
+
+// isAddedWithoutOffer is true for the replacement of a relay that has stopped, among others.
+func (w *worker) isAddedWithoutOffer(t *task) bool {
+	return t.offeringRelay == nil && isAddedReplica(t.findReplica(w.publicKey))
 }
 
 // stopPullsLocked follows the arrival of t's input.
@@ -107,8 +116,11 @@ func (w *worker) startPullRound(t *task) {
 		t.inherited = false
 		w.declineLocked(t) // The device offers the input again only after a decline.
 	} else if holders := w.listHolders(t); t.inherited || w.chargeRoundLocked(t) {
-		first := p.roundCount % max(len(holders), 1) // A holder may agree and send nothing.
-		p.roundCount++
+		first := p.roundCount // A holder may agree and send nothing.
+		if t.Relay != nil && w.isAddedWithoutOffer(t) {
+			first++ // The relay may be silent.
+		}
+		first, p.roundCount = first%max(len(holders), 1), p.roundCount+1
 		w.pullFromAnyLocked(t, slices.Concat(holders[first:], holders[:first]))
 	}
 }

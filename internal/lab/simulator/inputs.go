@@ -18,6 +18,7 @@ const (
 	minPullInterval    = 100 * time.Millisecond
 	maxPullInterval    = 4 * time.Second
 	inlinePullInterval = time.Second
+	addedPullDelay     = 40 * time.Millisecond
 	// inheritedPullCount is that of package worker.
 	inheritedPullCount = 3
 )
@@ -191,6 +192,8 @@ func (w *worker) pullInput(t *task) {
 		if t.pullAt = now + maxPullInterval; t.Request.InputBytes <= upload.MaxInlineBytes {
 			t.pullAt = now + inlinePullInterval
 		}
+	} else if t.pullAt == 0 && t.findReplica(w.publicKey) >= record.VoteQuorum {
+		t.pullAt, t.pullCount = now+addedPullDelay, 1 // The relay may be silent.
 	}
 	if t.pullAt = cmp.Or(t.pullAt, now+minPullInterval); now < t.pullAt {
 		return

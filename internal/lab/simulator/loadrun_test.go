@@ -16,11 +16,12 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file runs a given load through the relays, on two workers of each owner, and reports what each owner got.
+// This file runs a given load through the relays, and reports what each owner got.
 
 const (
 	loadWorkersPerOwner = 2
 	loadClientsPerOwner = 3
+	loadInputBytes      = 1000
 	// meanLoadCost is that of drawLoadCostMs.
 	meanLoadCost = 500 * time.Millisecond
 	// A device with maxUnackedJobs offers no more, so that an overload leaves no backlog of minutes.
@@ -44,6 +45,9 @@ type loadRun struct {
 	getLoad func(owner record.Owner, at time.Duration) float64
 	// costMs replaces drawLoadCostMs unless it is 0.
 	costMs uint32
+	// These replace loadWorkersPerOwner, loadClientsPerOwner and loadInputBytes unless they are 0.
+	workersPerOwner, clientsPerOwner int
+	inputBytes                       uint32
 	// liars tell lies, each with its probability, from liesFrom on.
 	lies     map[lie]float64
 	liesFrom time.Duration
@@ -72,6 +76,7 @@ type loadReport struct {
 
 // run fails the test if an honest owner's job fails, or any other checker finds a violation.
 func (l loadRun) run(t *testing.T) *loadReport {
+	l.workersPerOwner, l.clientsPerOwner = cmp.Or(l.workersPerOwner, loadWorkersPerOwner), cmp.Or(l.clientsPerOwner, loadClientsPerOwner)
 	r := &loadReport{loadRun: l}
 	result := runSeed(*firstSeed, func(s *simulation) {
 		r.simulation = s
@@ -96,20 +101,20 @@ func (l loadRun) run(t *testing.T) *loadReport {
 
 func (r *loadReport) startFleet() {
 	s, shape := r.simulation, workloadShape{
-		minWorkerCount: loadWorkersPerOwner, maxWorkerCount: loadWorkersPerOwner, slotCount: r.slotCount, maxLatency: time.Millisecond, minUplinkRate: 125e6,
+		minWorkerCount: r.workersPerOwner, maxWorkerCount: r.workersPerOwner, slotCount: r.slotCount, maxLatency: time.Millisecond, minUplinkRate: 125e6,
 	}
 	for _, owner := range liars {
 		if r.lies != nil {
 			s.nodes[owner].adversary = &adversary{behavior: BehaviorCorrect}
 		}
 	}
-	for owner := range record.Owner(record.OwnerCount * loadClientsPerOwner) {
+	for owner := range record.Owner(record.OwnerCount * r.clientsPerOwner) {
 		shape.clientOwners = append(shape.clientOwners, owner%record.OwnerCount)
 	}
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
 		definition.LeadersPerRound = record.OwnerCount
 		for index := range definition.Owners {
-			definition.Owners[index].ContractedSlots, definition.Owners[index].Share = uint32(loadWorkersPerOwner*r.slotCount), r.shares[index]
+			definition.Owners[index].ContractedSlots, definition.Owners[index].Share = uint32(r.workersPerOwner*r.slotCount), r.shares[index]
 		}
 		for index := range definition.Kernels {
 			definition.Kernels[index].MaxCostMs = max(definition.Kernels[index].MaxCostMs, r.costMs)
@@ -129,7 +134,7 @@ func (r *loadReport) startFleet() {
 	r.startTime = s.now
 }
 
-func (r *loadReport) getSlotCount() int { return record.OwnerCount * loadWorkersPerOwner * r.slotCount }
+func (r *loadReport) getSlotCount() int { return record.OwnerCount * r.workersPerOwner * r.slotCount }
 
 // offerJobs lets the devices of one owner submit at random times.
 func (r *loadReport) offerJobs(devices []*device) {
@@ -141,7 +146,7 @@ func (r *loadReport) offerJobs(devices []*device) {
 		for ; owedCount > 0; owedCount -= s.random.ExpFloat64() {
 			d, costMs := drawElement(s, devices...), cmp.Or(r.costMs, s.drawLoadCostMs())
 			s.schedule(at+s.drawDuration(0, step), func() {
-				request := record.Request{JobID: record.JobID{Device: d.id, Sequence: uint64(len(d.jobs)) + 1}, Kernel: "cold-chain", KernelVersion: 1, CostMs: costMs, InputBytes: 1000}
+				request := record.Request{JobID: record.JobID{Device: d.id, Sequence: uint64(len(d.jobs)) + 1}, Kernel: "cold-chain", KernelVersion: 1, CostMs: costMs, InputBytes: cmp.Or(r.inputBytes, loadInputBytes)}
 				if len(d.jobs) > 0 {
 					request.PreviousDigest = d.jobs[len(d.jobs)-1].digest
 				}
