@@ -50,7 +50,12 @@ type liveness struct {
 	isRetested bool
 }
 
-func (s *Sender) getProbeDelay() time.Duration { return silenceMargin + 2*s.roundTrip.get(s.now) }
+// getProbeDelay returns how overdue a job is before a ping. A needless one costs little, so the peak does not count.
+func (s *Sender) getProbeDelay() time.Duration { return silenceMargin + 2*s.roundTrip.getBase() }
+
+func (s *Sender) getPingTimeout() time.Duration {
+	return silenceMargin + s.roundTrip.getBase() + s.roundTrip.get(s.now)
+}
 
 // getProbeInterval returns the time to the next expiry of the job's timer. It grows once the job is long overdue.
 func (s *Sender) getProbeInterval(j *Job) time.Duration {
@@ -113,7 +118,7 @@ func (s *Sender) getSilenceTimeout(l *Link) time.Duration {
 			uploadAge = max(uploadAge, l.heardAt-j.sentAt)
 		}
 	}
-	return min((s.getProbeDelay()+uploadAge/2)<<min(l.testCount, 8), maxSilenceTimeout)
+	return min((s.getPingTimeout()+uploadAge/2)<<min(l.testCount, 8), maxSilenceTimeout)
 }
 
 // reviewSilence asks another server whether the uplink works, once for each timeout.
@@ -180,7 +185,7 @@ func (s *Sender) HandlePong(now time.Duration, l *Link) {
 		s.isBypassed = false
 	} else {
 		// One relay that pauses raises the timeouts of all only slowly.
-		s.roundTrip.addSample(now, min(now-askedAt, s.getProbeDelay()))
+		s.roundTrip.addSample(now, min(now-askedAt, 2*s.getPingTimeout()))
 	}
 	s.failSuspects(askedAt, l)
 	if isGreeting {
@@ -210,7 +215,7 @@ func (s *Sender) failSuspects(askedAt time.Duration, witness *Link) {
 			s.reviewSilence(l)
 			continue
 		} else if !isReconnected {
-			s.roundTrip.raiseTo(s.now, s.getProbeDelay()/2)
+			s.roundTrip.raiseTo(s.now, s.getPingTimeout())
 			s.recordFailure(l.Relay)
 		}
 		s.emit(Disconnect{l, true})

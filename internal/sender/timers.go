@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"time"
@@ -86,11 +87,10 @@ type roundTripEstimate struct {
 	base, excess, peakAt time.Duration
 }
 
+func (e *roundTripEstimate) getBase() time.Duration { return cmp.Or(e.base, initialRoundTrip) }
+
 func (e *roundTripEstimate) get(now time.Duration) time.Duration {
-	if e.base == 0 {
-		return initialRoundTrip
-	}
-	return e.base + time.Duration(float64(e.excess)*math.Exp(-(now-e.peakAt).Seconds()/peakMemory.Seconds()))
+	return e.getBase() + time.Duration(float64(e.excess)*math.Exp(-(now-e.peakAt).Seconds()/peakMemory.Seconds()))
 }
 
 func (e *roundTripEstimate) addSample(now, sample time.Duration) {
@@ -106,6 +106,6 @@ func (e *roundTripEstimate) lowerTo(limit time.Duration) { e.base = min(e.base, 
 
 func (e *roundTripEstimate) raiseTo(now, peak time.Duration) {
 	if peak = min(peak, maxRoundTrip); peak > e.get(now) {
-		e.excess, e.peakAt = peak-e.base, now
+		e.excess, e.peakAt = peak-e.getBase(), now
 	}
 }
