@@ -206,6 +206,21 @@ func TestFailedRelayCostsLittleAndFailsNoJob(t *testing.T) {
 	}
 }
 
+func TestDeviceLeavesASilentRelayDuringALongRun(t *testing.T) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
+		device, job := f.newDevices(1)[0], f.newJob()
+		job.Cost = 2 * time.Second
+		tracked := f.startJob(device, job)
+		time.Sleep(time.Second)
+		require.Zero(t, f.client.GetStats().RelayFailovers)
+		f.Network.SetLink(f.findBusiestRelay().Endpoint.Address, deviceapitest.Link{Paused: true})
+		time.Sleep(350 * time.Millisecond)
+		require.EqualValues(t, 1, f.client.GetStats().RelayFailovers)
+		f.collectJob(tracked.handle, job)
+		f.requireNoSeatSubmissions()
+	})
+}
+
 func TestSlowLogMovesNoDeviceAndReachesNoSeat(t *testing.T) {
 	runWithRelays(t, func(t *testing.T, f *fixture) {
 		devices := f.newDevices(1)

@@ -199,7 +199,7 @@ func (r *Relay) reviewJob(j *job) {
 	r.updateTimer(j)
 }
 
-// HandlePeerMessage takes a reply, a proof request or a verified vote from the worker with key.
+// HandlePeerMessage takes a reply, a heartbeat, a proof request or a verified vote from the worker with key.
 func (r *Relay) HandlePeerMessage(now time.Duration, key record.PublicKey, message *relayprotocol.PeerMessage) {
 	r.now = now
 	j := r.byDigest[message.RequestDigest]
@@ -210,6 +210,8 @@ func (r *Relay) HandlePeerMessage(now time.Duration, key record.PublicKey, messa
 		sender.needsProof = true
 		r.sendProof(j, sender)
 	case j.hasEnded:
+	case message.Kind == relayprotocol.PeerHeartbeat:
+		sender.heartbeatAt = now
 	case message.Kind == relayprotocol.PeerReply:
 		r.handleReply(j, sender, message)
 	case message.Kind == relayprotocol.PeerVote:

@@ -67,6 +67,8 @@ type replicaRun struct {
 	vote                                     *payload.Vote
 	// votedAt is 0 unless the own seat has yet to get the vote.
 	votedAt time.Duration
+	// heartbeatAt is the time of the last one.
+	heartbeatAt time.Duration
 	// holdsCredit and isHeld are true until the log has named this worker. Only the former lets the run start.
 	holdsCredit, isHeld           bool
 	isPending                     bool
@@ -331,7 +333,7 @@ func (p *Replica) getProofRequestDelay(known *replicaRun) time.Duration {
 func (p *Replica) HandleTick(now time.Duration) {
 	p.runs = slices.DeleteFunc(p.runs, func(known *replicaRun) bool { return p.byDigest[known.requestDigest] != known })
 	for _, known := range p.runs {
-		switch {
+		switch p.sendHeartbeat(now, known); {
 		case known.listedAt != 0:
 			// A seat that lags sees the job's end as late as it saw its start.
 			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+getCost(known.request))+p.relay.extendLogTimeout(voteFallbackDelay) {

@@ -34,9 +34,9 @@ type run struct {
 	// forwarder is nil unless the input was routed through that run's worker. It stays set after a bypass.
 	forwarder  *run
 	isBypassed bool
-	// inputAt is when the worker confirmed the input.
-	inputAt  time.Duration
-	hasVoted bool
+	// inputAt is when the worker confirmed the input, and heartbeatAt when it last reported its run.
+	inputAt, heartbeatAt time.Duration
+	hasVoted             bool
 	// isLate is true once the job no longer counts on the run. Its vote is still taken.
 	isLate, isShadow bool
 	// isDoubtful is whether the job never counted on it, because its owner's last runs were late.
@@ -80,7 +80,7 @@ func (r *Relay) getDueAt(j *job, open *run) time.Duration {
 	case open.inputAt == 0:
 		return r.getInputDueAt(j, open)
 	}
-	return r.getVoteDueAt(j, open)
+	return getEarliest(r.getVoteDueAt(j, open), r.getHeartbeatDueAt(j, open))
 }
 
 func (r *Relay) expireRuns(j *job) {

@@ -24,6 +24,8 @@ const (
 	PeerReceipt
 	// PeerProofRequest comes from a replica whose own seat has not confirmed the run.
 	PeerProofRequest
+	// PeerHeartbeat says that a long run goes on.
+	PeerHeartbeat
 )
 
 // Verdict is a worker's answer to an offer.
@@ -79,7 +81,7 @@ func (m *PeerMessage) GetProvenReplicas() ([]record.Endpoint, *record.Inclusion)
 
 // Code lists the fields.
 func (m *PeerMessage) Code(c *codec.Codec) {
-	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerProofRequest)
+	codec.Enum(c, "message kind", &m.Kind, PeerOffer, PeerHeartbeat)
 	m.RequestDigest.Code(c)
 	switch m.Kind {
 	case PeerOffer:

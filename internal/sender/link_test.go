@@ -2,6 +2,7 @@ package sender
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,23 @@ func TestLateRefusalDoesNotUndoAMove(t *testing.T) {
 	s.HandleRefusal(5, j, 0)
 	s.HandleDeadlines(2 * minRetryDelay)
 	require.Equal(t, relays[1], j.link.Relay)
+}
+
+func TestSlowHandshakeDoesNotDelayTheTestOfASilentRelay(t *testing.T) {
+	s, d, first, now := New(1), new(Device), new(Job), time.Second
+	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+	s.Submit(1, d, first)
+	s.HandlePong(now, first.link)
+	s.Finish(now, first)
+	second := new(Job)
+	s.Submit(now, d, second)
+	s.HandleProgress(now+time.Millisecond, second, 0)
+	s.HandleAck(now+time.Millisecond, second)
+	for len(s.ListLinks()) == 1 {
+		now = s.GetNextDeadline()
+		s.HandleDeadlines(now)
+	}
+	require.Less(t, now-time.Second, 130*time.Millisecond)
 }
 
 func TestDeviceStaysAtARelayWhoseBacklogMoves(t *testing.T) {

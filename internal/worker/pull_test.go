@@ -54,6 +54,18 @@ func TestRivalsTransferIsPulledOnlyIfItTrickles(t *testing.T) {
 	}
 }
 
+func TestAddedReplicaPullsWithoutItsSilentRelay(t *testing.T) {
+	workertest.RunInFakeTime(t, func(t *testing.T) {
+		fleet := startFleet(t, 4)
+		j := newJob(0, streamedBytes, fleet[0], fleet...).assignTo(fleet[1:3]...)
+		newDevice(t).requireUpload(j, fleet[1])
+		fleet[0].Network.PauseAfter(0)
+		addedAt := time.Now()
+		j.assignTo(fleet[3]).requireOutputs(fleet[3])
+		require.Less(t, time.Since(addedAt), 100*time.Millisecond)
+	})
+}
+
 func TestInputThatStartsBeforeItsTaskTakesNoMemory(t *testing.T) {
 	workertest.RunInFakeTime(t, func(t *testing.T) {
 		fleet := startFleet(t, 2)
