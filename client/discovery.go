@@ -27,24 +27,29 @@ func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	firstReply, markReply := context.WithCancel(ctx)
+	defer markReply()
 	defer cancel()
-	ownWait, endOwnWait := c.withTimeout(ctx, initialTimeout)
-	defer endOwnWait()
 	query, replies := relayprotocol.RelayQuery{Owner: owner, Seed: rand.Uint32()}, make(chan relayReply, record.OwnerCount)
-	for seat := range record.Owner(record.OwnerCount) {
-		calls.Go(func() {
-			if seat != owner {
-				<-ownWait.Done()
+	askSeat := func(seat record.Owner) { calls.Go(func() { replies <- c.askForRelays(ctx, seat, query) }) }
+	// Many clients that start at once make every handshake late. So until a seat has replied, each timeout of a new one adds only one seat.
+	isNew := c.roundTrip.get() == 0
+	askSeat(owner)
+	calls.Go(func() {
+		for index, offset := range rand.Perm(record.OwnerCount - 1) {
+			wait, endWait := c.withTimeout(firstReply, initialTimeout<<max(index-1, 0))
+			if index == 0 || isNew {
+				<-wait.Done()
 			}
-			replies <- c.askForRelays(ctx, seat, query)
-		})
-	}
+			endWait()
+			askSeat((owner + 1 + record.Owner(offset)) % record.OwnerCount)
+		}
+	})
 	var lists [][]record.Endpoint
 	var emptyCount int
 	for range record.OwnerCount {
 		switch reply := <-replies; {
 		case reply.err == nil && reply.seat == owner:
-			cancel()
 			return reply.relays, nil
 		case reply.err == nil:
 			if lists = append(lists, reply.relays); len(reply.relays) == 0 {
@@ -52,11 +57,11 @@ func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error
 			}
 		default:
 			err = reply.err
-			endOwnWait()
 		}
 		if agreed := listAgreedRelays(lists); len(agreed) > 0 || emptyCount >= record.VoteQuorum || len(lists) >= record.Quorum {
 			return agreed, nil
 		}
+		markReply()
 	}
 	if len(lists) >= record.VoteQuorum {
 		return nil, nil

@@ -178,6 +178,19 @@ func TestOnlyThreeOtherSeatsCanNameARelay(t *testing.T) {
 	}
 }
 
+// As when many devices start at once, every handshake takes about 400 ms.
+func TestLateHandshakesAddFewOthers(t *testing.T) {
+	runWithRelays(t, func(t *testing.T, f *fixture) {
+		for index, seat := range f.Seats {
+			f.Network.SetLink(seat.Address, deviceapitest.Link{Paused: true})
+			time.AfterFunc(time.Duration(400+index)*time.Millisecond, func() { f.Network.SetLink(seat.Address, deviceapitest.Link{}) })
+		}
+		dialer := &recordingDialer{Dialer: f.Network}
+		f.runJob(f.newDevice(f.newClientOf(f.Manifest, dialer), 0, "camera"), f.newJob())
+		require.Len(t, dialer.listAddresses(), 3, "the own seat, one other, and the relay")
+	})
+}
+
 func TestDevicesSpreadOverTheRelays(t *testing.T) {
 	runWithRelays(t, func(t *testing.T, f *fixture) {
 		f.finishLoad(f.startLoad(f.newDevices(150), 150, 0))
