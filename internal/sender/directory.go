@@ -44,7 +44,9 @@ type directory struct {
 	isOnTrial bool
 
 	// isBypassed is true while the devices use the seats. From nextTrialAt on, the next job starts a discovery beside that.
-	isBypassed                  bool
+	isBypassed bool
+	// isListEmpty is true if the last discovery found no relay. One that still greets is then revoked.
+	isListEmpty                 bool
 	nextTrialAt, bypassDuration time.Duration
 }
 
@@ -166,13 +168,13 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 		s.timers.schedule(&s.discoveryTimer, now+s.addJitter(s.discoveryDelay))
 		return
 	}
-	if s.relays, s.discoveryDelay = relays, 0; s.roundTrip.base == 0 {
+	if s.relays, s.isListEmpty, s.discoveryDelay = relays, len(relays) == 0, 0; s.roundTrip.base == 0 {
 		s.roundTrip.addSample(now, (now-askedAt)/dialRoundTrips)
 	}
 	wasBypassed := s.isBypassed
 	hasFailed := s.isOnTrial && (s.failureCount > 0 || slices.ContainsFunc(s.links, func(l *Link) bool { return s.isOutrun(l, askedAt) }))
 	s.forgiveRelays()
-	if s.failureCount, s.isOnTrial = 0, true; len(relays) == 0 || hasFailed || wasBypassed {
+	if s.failureCount, s.isOnTrial = 0, true; s.isListEmpty || hasFailed || wasBypassed {
 		s.startBypass()
 	}
 	s.failSuspects(askedAt, nil)

@@ -168,7 +168,7 @@ func (s *Sender) hasFreeStream() bool {
 func (s *Sender) sendRequest(j *Job, l *Link) {
 	l.lastTag = max(l.lastTag+1, 1)
 	j.link, j.tag, l.jobs[l.lastTag] = l, l.lastTag, j
-	if j.wasSent, j.sentAt, j.confirmedBytes, j.deliveredAt = true, s.now, 0, 0; !j.isAcked {
+	if j.wasSent, j.sentAt, j.confirmedBytes, j.writtenAt, j.deliveredAt = true, s.now, 0, 0, 0; !j.isAcked {
 		j.dueAt = s.now
 		l.unackedCount++
 	}
@@ -203,7 +203,7 @@ func (s *Sender) endWriting(j *Job) {
 // HandleWritten reports that the socket of l has taken the input with tag.
 func (s *Sender) HandleWritten(now time.Duration, l *Link, tag uint32) {
 	if j := l.jobs[tag]; j != nil && j.isWriting {
-		s.now = now
+		s.now, j.writtenAt = now, now
 		s.endWriting(j)
 		s.advanceDevice(j.device)
 		s.serveLink(l)

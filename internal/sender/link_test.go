@@ -58,6 +58,18 @@ func TestSlowHandshakeDoesNotDelayTheTestOfASilentRelay(t *testing.T) {
 	require.Less(t, now-time.Second, 130*time.Millisecond)
 }
 
+func TestDeviceLeavesARelayThatNeverConfirmsAWrittenInput(t *testing.T) {
+	s, d, j := New(1), new(Device), &Job{InputBytes: 2 * MaxInlineBytes}
+	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+	s.Submit(1, d, j)
+	first, now := j.link, time.Duration(2)
+	for s.HandleWritten(now, first, j.tag); j.link == first; s.HandleDeadlines(now) {
+		s.HandlePong(now, first)
+		now = s.GetNextDeadline()
+	}
+	require.InDelta(t, stallTimeout, now, float64(maxProbeInterval))
+}
+
 func TestDeviceStaysAtARelayWhoseBacklogMoves(t *testing.T) {
 	for _, isMoving := range []bool{true, false} {
 		s, d, j := New(1), new(Device), new(Job)

@@ -89,13 +89,13 @@ func (j *Job) handleTimer(s *Sender) {
 	}
 }
 
-// getStallTime returns 0 while the job waits for its upload or for an earlier job.
+// getStallTime returns 0 while the job waits for the socket or for an earlier job. A later ping reaches the relay after the input.
 func (j *Job) getStallTime() time.Duration {
 	switch {
 	case j.isAcked:
 		return j.dueAt + stallTimeout
-	case j.deliveredAt != 0 && j == j.device.unacked[0]:
-		return max(j.deliveredAt, j.device.advancedAt, j.link.backloggedAt) + stallTimeout
+	case max(j.writtenAt, j.deliveredAt) != 0 && j == j.device.unacked[0]:
+		return max(j.writtenAt, j.deliveredAt, j.device.advancedAt, j.link.backloggedAt) + stallTimeout
 	}
 	return 0
 }
@@ -182,7 +182,7 @@ func (s *Sender) HandlePong(now time.Duration, l *Link) {
 	askedAt, isGreeting := l.pingedAt, !l.isEstablished
 	if l.pingedAt, l.answeredPingAt, l.isEstablished = 0, askedAt, true; isGreeting {
 		s.roundTrip.addSample(now, (now-askedAt)/dialRoundTrips)
-		s.isBypassed = false
+		s.isBypassed = s.isBypassed && s.isListEmpty
 	} else {
 		// One relay that pauses raises the timeouts of all only slowly.
 		s.roundTrip.addSample(now, min(now-askedAt, 2*s.getPingTimeout()))

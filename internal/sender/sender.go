@@ -89,6 +89,8 @@ type Job struct {
 	confirmedBytes      int
 	// sentAt is the time of the last SendRequest or SendInput. deliveredAt is 0 until link has confirmed the whole input.
 	sentAt, deliveredAt time.Duration
+	// writtenAt is 0 until the socket of link has taken the input, or the relay has ended the upload.
+	writtenAt time.Duration
 	// uploadDuration is the longest time from a SendInput to its progress.
 	uploadDuration time.Duration
 	// hasAwaitedRelay is set by awaitsPrefixRelay, and cleared by progress.
