@@ -85,6 +85,10 @@ func countRelayFailovers(report *check.Report, minCount float64) Figure {
 	return figure
 }
 
+func countUncertifiedJobs(report *check.Report) Figure {
+	return Figure{Label: "uncertified jobs", Value: float64(report.Failed + report.Unresolved)}
+}
+
 func countHonestRefusals(report *check.Report) Figure {
 	figure := Figure{Label: "honest refusals"}
 	for _, owner := range report.ByOwner {

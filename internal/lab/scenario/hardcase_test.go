@@ -20,6 +20,7 @@ func TestEveryHardCaseWritesValidFiles(t *testing.T) {
 	expectedJobCounts := map[string]int{
 		"slow-seats": 240_000, "slow-seat-attacked": 240_000, "seat-outage": 48_000, "distance": 32_000, "distance-attacked": 48_000,
 		"busy-device": 450, "cold-start": 2000, "busy-links": 5240, "overload-shares": 96_000, "seat-cpu": 160_000, "relay-death": 240_000,
+		"relay-kill": 49_000, "relay-pause": 49_000, "power-cut": 49_000,
 	}
 	require.Len(t, ListHardCases(2), len(expectedJobCounts))
 	for _, c := range ListHardCases(2) {
@@ -100,6 +101,7 @@ func TestEachTargetCanBeMissed(t *testing.T) {
 		{"slow-seats", "p99 without faults: 401 ms", func(r *Results) { r.Reference.HonestAddedMs.P99 = new(401.0) }},
 		{"relay-death", "uncertified jobs: 1", func(r *Results) { r.Trial.Unresolved = 1 }},
 		{"relay-death", "lost their relay: 0", func(r *Results) { r.Trial.Loads = nil }},
+		{"power-cut", "1001 ms, target at most 1000 ms", func(r *Results) { r.Trial.Timeline[0].AddedP99Ms = new(1001.0) }},
 		{"seat-cpu", "200 µs, target at most 100 µs", func(r *Results) { r.Trial.Seats[0].CPUSeconds = 0.2 }},
 	} {
 		c, results := cases[slices.IndexFunc(cases, func(c HardCase) bool { return c.Name == test.name })], buildPassingResults()

@@ -16,6 +16,7 @@ import (
 
 const (
 	shortDuration, longDuration = 20 * time.Second, 30 * time.Second
+	lossOffset                  = shortDuration / 2
 	portRate                    = 12_000
 	shortWarmUp                 = "--warm-up=3s"
 	// The small fleet is 54% busy at smallFleetRate.
@@ -138,23 +139,47 @@ func (s caseSeed) listDeviceCases() []HardCase {
 }
 
 func (s caseSeed) listRelayCases() []HardCase {
-	const killOffset, targetMs = shortDuration / 2, 250
-	kill := newFault(faults.Kill, faults.Target{Kind: faults.TargetWorker, Owner: victimOwner}, killOffset, shortDuration-killOffset)
-	// A shared client would have one relay, which the kill might miss.
-	flags := slices.Concat(largeFleet, []string{"--clients", "per-device"})
-	return []HardCase{{
-		Name: "relay-death", writeTrace: s.generateTrace("peak", portRate, shortDuration, 1000),
-		reference: replay{flags: flags}, trial: replay{flags: flags, faults: []faults.Fault{kill}},
+	// The medium fleet has the port's load on each worker. A shared client would have one relay, which a fault might miss.
+	const workerCount, rate, deviceCount = 49, 2450, 2000
+	mediumFleet, mediumTrace := listRunFlags(workerCount, 64, shortWarmUp, "--clients", "per-device"), s.generateTrace("peak", rate, shortDuration, deviceCount)
+	// A pause resets no connection, like a power loss.
+	powerCut := []faults.Fault{newLoss(faults.Pause, faults.NewSeatTarget(victimOwner))}
+	for index := 0; index < workerCount; index += 10 {
+		powerCut = append(powerCut, newLoss(faults.Pause, faults.Target{Kind: faults.TargetWorker, Owner: record.Owner(index % record.OwnerCount), WorkerIndex: index / record.OwnerCount}))
+	}
+	return []HardCase{
+		newRelayCase("relay-death", faults.Kill, s.generateTrace("peak", portRate, shortDuration, 1000), slices.Concat(largeFleet, []string{"--clients", "per-device"})),
+		newRelayCase("relay-kill", faults.Kill, mediumTrace, mediumFleet), newRelayCase("relay-pause", faults.Pause, mediumTrace, mediumFleet),
+		{
+			Name: "power-cut", writeTrace: mediumTrace, trial: replay{flags: mediumFleet, faults: powerCut},
+			computeFigures: func(r *Results) []Figure {
+				return []Figure{measureWorstSecond(r.Trial, 1000), countHonestRefusals(r.Trial), countUncertifiedJobs(r.Trial), countRelayFailovers(r.Trial, 10)}
+			},
+		},
+	}
+}
+
+// newLoss lasts from lossOffset to the end of the trace.
+func newLoss(action faults.Action, target faults.Target) faults.Fault {
+	return newFault(action, target, lossOffset, shortDuration-lossOffset)
+}
+
+// newRelayCase applies action to one relay of victimOwner.
+func newRelayCase(name string, action faults.Action, writeTrace func(io.Writer) error, flags []string) HardCase {
+	const targetMs = 250
+	return HardCase{
+		Name: name, writeTrace: writeTrace,
+		reference: replay{flags: flags}, trial: replay{flags: flags, faults: []faults.Fault{newLoss(action, faults.Target{Kind: faults.TargetWorker, Owner: victimOwner})}},
 		computeFigures: func(r *Results) []Figure {
-			whole, beyondLostRun := measureInterruptedJobs(r, killOffset)
-			later := Figure{Label: "worst p99 of a later second", Unit: unitMs, Value: findWorstSecond(r.Trial, killOffset+time.Second)}
+			whole, beyondLostRun := measureInterruptedJobs(r, lossOffset)
+			later := Figure{Label: "worst p99 of a later second", Unit: unitMs, Value: findWorstSecond(r.Trial, lossOffset+time.Second)}
 			return []Figure{
 				compareWithReference(whole, r.Reference, "p99 without faults", 1, targetMs), compareWithReference(beyondLostRun, r.Reference, "p99 without faults", 1, targetMs),
 				compareWithReference(later, r.Reference, "p99 without faults", 1, targetMs), checkReference(r.Reference), countHonestRefusals(r.Trial),
-				{Label: "uncertified jobs", Value: float64(r.Trial.Failed + r.Trial.Unresolved)}, countRelayFailovers(r.Trial, 10),
+				countUncertifiedJobs(r.Trial), countRelayFailovers(r.Trial, 10),
 			}
 		},
-	}}
+	}
 }
 
 // writeBusiestDevice writes the jobs of a trace's device 0, which sends at the profile's limit.
