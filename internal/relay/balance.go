@@ -17,7 +17,8 @@ const (
 	// A move needs a delay of moveFactor times the sibling's, plus moveMargin.
 	moveFactor = 1.5
 	moveMargin = 5 * time.Millisecond
-	// Once in spreadInterval, a device moves to a sibling that is no slower and has far fewer jobs. One that was slow would otherwise stay empty.
+	// Once in spreadInterval, a device moves to a sibling that has far fewer jobs and is slower by at most moveMargin.
+	// One that was slow would otherwise stay empty.
 	spreadInterval    = 500 * time.Millisecond
 	spreadFactor      = 2
 	minSpreadRunCount = 20
@@ -56,9 +57,10 @@ func (r *Relay) reviewBalance(j *job) {
 	}
 }
 
-// findSibling returns nil unless the worker at offset from this one is up.
-func (r *Relay) findSibling(offset int) *record.Endpoint {
+// findSibling returns nil unless the sibling with number, modulo their count, is up.
+func (r *Relay) findSibling(number int) *record.Endpoint {
 	siblings := r.Directory.fleet[r.Directory.owner]
+	offset := 1 + number%max(len(siblings)-1, 1)
 	if sibling := siblings[(int(r.Directory.lastID.Index)+offset)%len(siblings)]; sibling != nil && hasSlots(&r.Directory.view.View, sibling.Worker) {
 		return sibling
 	}
@@ -70,7 +72,7 @@ func (r *Relay) spreadDevice(j *job, sibling *record.Endpoint) {
 		return
 	}
 	own, other := *r.delays.findWorker(r.Directory.lastID), r.delays.findWorker(sibling.Worker)
-	if own.runCount > spreadFactor*other.runCount+minSpreadRunCount && other.getMean(0) <= own.getMean(0) {
+	if own.runCount > spreadFactor*other.runCount+minSpreadRunCount && other.getMean(0) <= own.getMean(0)+moveMargin {
 		r.moveDevice(j, sibling, moveInterval)
 	}
 }
