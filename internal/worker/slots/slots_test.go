@@ -271,3 +271,14 @@ func TestRunWithASlowUploadPrecedesLateRunsOfYoungerJobs(t *testing.T) {
 	f.removeRun(run{owner: 3, id: 1})
 	require.Equal(t, 1, f.countRunning()[2])
 }
+
+func TestWaitGrowsWithNewRunsWhileAnOlderOneWaitsInALowerClass(t *testing.T) {
+	f := newFixture(4)
+	f.Push(slots.Entry[run]{Run: run{owner: 1, id: -1}, Owner: 1, Class: priority.BestEffort, Share: 1, Cost: time.Millisecond})
+	for index := range 12 {
+		f.Push(slots.Entry[run]{Run: run{owner: 1, id: index}, Owner: 1, Class: priority.Borrowed, Share: 1, Cost: time.Second})
+	}
+	f.scheduleRuns()
+	_, wait, _ := f.EstimateWait(1, priority.Borrowed, 1, 0, 0)
+	require.GreaterOrEqual(t, wait, 2*time.Second)
+}

@@ -23,7 +23,16 @@ func (q *Queue[T]) limitClass(owner record.Owner, class priority.Class) priority
 
 // EstimateWait implements relay.Slots.
 func (q *Queue[T]) EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool) {
-	class, weight := q.limitClass(owner, class), float64(max(share, 1))
+	weight, lowerClass := float64(max(share, 1)), q.limitClass(owner, class)
+	runCount, wait, isFirst = q.estimateWaitInClass(owner, lowerClass, weight, pendingCount, pendingCost)
+	if lowerClass != class { // The owner's new runs queue in class, and do not raise that estimate.
+		_, ownWait, _ := q.estimateWaitInClass(owner, class, weight, pendingCount, pendingCost)
+		wait = max(wait, ownWait)
+	}
+	return runCount, wait, isFirst
+}
+
+func (q *Queue[T]) estimateWaitInClass(owner record.Owner, class priority.Class, weight float64, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool) {
 	spareCount, totalWeight, runCount := q.slotCount, weight, pendingCount
 	for higher := range class + 1 {
 		for other := range q.classes[higher] {
