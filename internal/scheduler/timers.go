@@ -11,7 +11,9 @@ const (
 	overdueGraceMs = 250
 	// lateGraceMs applies to a job's first vote, and to a missed run. A run that gets its task from a seat, which may lag, has
 	// seatGraceMs instead. One that workers may suspend until they promote it has suspendedGraceMs.
+	// A worker may accept a borrowed run with a wait of lateGraceMs, which guaranteed runs then lengthen. So that has borrowedGraceMs.
 	lateGraceMs      = 1000
+	borrowedGraceMs  = 3000
 	seatGraceMs      = 5000
 	suspendedGraceMs = 10_000
 	// A job is asked of every owner at escalationMs, or once only the time of one run and escalationMarginMs remain.
@@ -60,6 +62,8 @@ func (j *job) getMissMs(r *run) int64 {
 		return neverMs
 	case j.class >= priority.BestEffort:
 		return missMs + suspendedGraceMs
+	case j.isRelayed && j.class == priority.Borrowed:
+		return missMs + borrowedGraceMs
 	case j.isRelayed:
 		return missMs + lateGraceMs
 	default:
