@@ -95,3 +95,12 @@ func checkProperty(t *testing.T, property randomscenario.Property, maxRatio floa
 func TestIsolation(t *testing.T) { checkProperty(t, randomscenario.Isolation, 1.5) }
 
 func TestWorkConservation(t *testing.T) { checkProperty(t, randomscenario.Conservation, 2) }
+
+// In this scenario most machines are over 1.5 times too slow, which looks like shared cores, and two owners' jobs have no inputs.
+func TestJobsWithoutInputsDoNotStopASlowFleet(t *testing.T) {
+	t.Parallel()
+	drawn := randomscenario.Draw(randomscenario.Spec{Property: randomscenario.Isolation, Seed: 3279, DurationMs: 30_000})
+	r := runRandomScenario(t, drawn, drawn.Trial)
+	require.Zero(t, r.failureCount)
+	require.Greater(t, slices.Min(r.certifiedCostMs[:30]), r.certifiedCostMs[0]/5, "certified cost in the worst second")
+}

@@ -93,7 +93,9 @@ func (a *Accounts) fitsSharedCores(query *Query, own, total Work) bool {
 	account := &a.Owners[query.Owner]
 	// Slow machines that share nothing keep a part of their slots busy.
 	maxJobCount := max(maxRunsPerCore*a.certifiedMicros/(1000*recentMs), a.Capacity.Slots*100/(record.VoteQuorum*a.Capacity.SlowdownPercent))
-	return total.JobCount < max(maxJobCount, maxRunsPerCore) || max(account.certifiedMicros+own.CostMs*1000, 3*query.Job.CostMs*1000) < account.computeShare(a.certifiedMicros)
+	// Other owners' jobs may lack their inputs, and then use no core. So an owner whose own jobs are timely keeps its share of the bound.
+	return total.JobCount < max(maxJobCount, maxRunsPerCore) || account.lateMs == 0 && own.JobCount+1 < account.computeShare(maxJobCount) ||
+		max(account.certifiedMicros+own.CostMs*1000, 3*query.Job.CostMs*1000) < account.computeShare(a.certifiedMicros)
 }
 
 // GetRetryAfterMs returns the time in which the share of owner serves a sixteenth of its open work.
