@@ -60,7 +60,8 @@ type binder struct {
 	// waits holds the last reply of each owner.
 	waits [record.OwnerCount]ownerWait
 	// Until busyUntil, three owners were too lately busy to ask for free slots. Until fullUntil, they were too lately full to ask at all.
-	busyUntil, fullUntil time.Duration
+	// longFullUntil is the same for long jobs, which workers refuse sooner.
+	busyUntil, fullUntil, longFullUntil time.Duration
 }
 
 type ownerWait struct{ wait, reportedAt time.Duration }
@@ -140,7 +141,7 @@ func (r *Relay) completeBinding(j *job) {
 			r.emit(TraceBinding{j.RequestDigest, record.VoteQuorum})
 			r.measureOwnSlots(j)
 		}
-	case len(j.runs) == 0 && r.now < r.binder.fullUntil:
+	case len(j.runs) == 0 && r.now < r.binder.getFullUntil(j):
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
 	case len(j.runs) == 0 && r.postponeBinding(j):
 	case len(j.runs) == 0 && r.awaitsWindow(j), r.awaitsProposal(j):
@@ -154,7 +155,9 @@ func (r *Relay) completeBinding(j *job) {
 			}
 		}
 	case countTrue(j.fullOwners[:]) >= record.VoteQuorum:
-		r.binder.fullUntil = r.now + replyValidity/2
+		if r.binder.longFullUntil = r.now + replyValidity/2; !isLong(&j.Request) {
+			r.binder.fullUntil = r.binder.longFullUntil
+		}
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
 	case j.hasFullLink:
 		r.awaitLinks(j)
@@ -163,9 +166,17 @@ func (r *Relay) completeBinding(j *job) {
 	}
 }
 
-// isOverloaded reports whether three owners' full queues have lately got a job refused.
-func (r *Relay) isOverloaded() bool {
-	return r.binder.fullUntil != 0 && r.now < r.binder.fullUntil+maxQueueWait
+func (b *binder) getFullUntil(j *job) time.Duration {
+	if isLong(&j.Request) {
+		return b.longFullUntil
+	}
+	return b.fullUntil
+}
+
+// isOverloaded reports whether three owners' full queues have lately got a job like j refused.
+func (r *Relay) isOverloaded(j *job) bool {
+	fullUntil := r.binder.getFullUntil(j)
+	return fullUntil != 0 && r.now < fullUntil+maxQueueWait
 }
 
 func countTrue(conditions []bool) (count int) {
@@ -232,7 +243,7 @@ func (r *Relay) sendOffer(j *job, offered *run, replicas []record.WorkerID) {
 		Kind: relayprotocol.PeerOffer, RequestDigest: j.RequestDigest, Request: &j.Request, Replicas: replicas, MayQueue: offered.mayQueue,
 	}})
 	// A small input shares the offer's write, and its run starts a round trip sooner. In an overload most such runs would be released.
-	if !isStreamed(&j.Request) && j.inputAt != 0 && !offered.hasInputWithOffer && !offered.isAccepted && !r.isOwn(offered) && !r.isOverloaded() {
+	if !isStreamed(&j.Request) && j.inputAt != 0 && !offered.hasInputWithOffer && !offered.isAccepted && !r.isOwn(offered) && !r.isOverloaded(j) {
 		offered.hasInputWithOffer = true
 		r.emit(Feed{RequestDigest: j.RequestDigest, Replica: offered.Endpoint})
 	}

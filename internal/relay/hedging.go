@@ -136,7 +136,7 @@ func (r *Relay) startHedges(j *job) {
 	}
 	earlierCount := len(j.runs)
 	// A hedge that must queue for a large part of its run time is unlikely to finish first. While jobs are refused for slots, it would displace one.
-	isPromising := !r.isOverloaded() && r.binder.getUsualWait(r.now) <= getCost(&j.Request)/2+minVoteTimeout || j.hasLostRun()
+	isPromising := !r.isOverloaded(j) && r.binder.getUsualWait(r.now) <= getCost(&j.Request)/2+minVoteTimeout || j.hasLostRun()
 	if isPromising && r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag)-r.backlog.waitingCount)) && r.addRuns(j, count, 1) {
 		j.hedgeRetryAt = 0
 	} else {

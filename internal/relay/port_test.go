@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -99,6 +100,8 @@ type port struct {
 	// sentSequences and heads are those of each device's newest request, and of its newest logged one.
 	sentSequences, heads map[string]uint64
 	offerCount           int
+	// costMs is that of the next job, unless it is 0.
+	costMs uint32
 	// Unless messageCost is 0, each message of the relay takes that long on one processor, after busyUntil.
 	messageCost, busyUntil time.Duration
 	messageCount           int
@@ -146,7 +149,7 @@ func (p *port) getHopDelay() time.Duration {
 func (p *port) submit(device string, uploadDuration time.Duration) *modelJob {
 	p.sentSequences[device]++
 	j := &modelJob{acceptedBy: map[record.WorkerID]bool{}, releaseCounts: map[record.WorkerID]int{}, holders: map[record.WorkerID]bool{}, voters: map[record.Owner]bool{}, submittedAt: p.now}
-	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: 30, InputBytes: p.inputBytes}
+	j.Request = record.Request{JobID: record.JobID{Device: record.DeviceID{Name: device}, Sequence: p.sentSequences[device]}, Kernel: "k", CostMs: cmp.Or(p.costMs, 30), InputBytes: p.inputBytes}
 	j.RequestDigest, j.Subscriber = record.ConsortiumID{}.Hash(&j.Request), Subscriber{Link: p.link, Tag: uint32(len(p.submitted))}
 	p.submitted = append(p.submitted, j)
 	p.jobs[j.RequestDigest], j.IsAcked, j.IsAhead = j, p.isAcked, p.isAhead

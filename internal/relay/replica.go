@@ -32,8 +32,8 @@ type Slots interface {
 	// EstimateWait returns the runs that one of owner could not preempt, and how long it would wait behind pendingCount further
 	// ones of pendingCost in all. The wait is 0 for a free slot. isFirst is whether no run of owner would wait before it.
 	EstimateWait(owner record.Owner, class priority.Class, share uint32, pendingCount int, pendingCost time.Duration) (runCount int, wait time.Duration, isFirst bool)
-	// ExceedsBacklog reports whether some run of lowestClass or above would wait longer than limit for a slot, after one of cost and the pending ones are added.
-	ExceedsBacklog(now time.Duration, lowestClass priority.Class, cost time.Duration, pendingCount int, pendingCost, limit time.Duration) bool
+	// ExceedsBacklog reports whether a run whose class and cost match isProtected would wait longer than limit for a slot, after one of cost and the pending ones are added.
+	ExceedsBacklog(now, cost time.Duration, pendingCount int, pendingCost, limit time.Duration, isProtected func(priority.Class, time.Duration) bool) bool
 }
 
 // Replica is not safe for concurrent use. Its methods take the time of Relay's.
@@ -148,20 +148,23 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	}
 }
 
+// isLong reports whether a run of request has little time to spare for a suspension, and causes a long one.
+func isLong(request *record.Request) bool { return getCost(request) >= maxBacklog }
+
 // isOvercommitted reports whether a run of request could make an accepted one miss its deadline, even if it would itself start at once.
-// A short run ignores the classes that it preempts, so no other owner's flood gets it refused.
+// It ignores the runs that it preempts unless both are long, so that a flood does not get it refused.
 func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bool {
 	owner, cost := request.JobID.Device.Owner, getCost(request)
-	class, limit := p.relay.Directory.GetPriority(owner).Class, max(maxBacklog-cost, minBacklog)
-	if class == priority.Guaranteed {
+	ownClass, limit := p.relay.Directory.GetPriority(owner).Class, max(maxBacklog-cost, minBacklog)
+	if ownClass == priority.Guaranteed {
 		limit *= 2
 	}
-	if cost >= maxBacklog {
-		class = max(class, priority.BestEffort)
+	isProtected := func(class priority.Class, runCost time.Duration) bool {
+		return class <= ownClass || class != priority.Penalized && min(cost, runCost) >= maxBacklog
 	}
 	// The pending runs of other owners do not count, since an offer without an input costs its relay nothing.
 	own := &p.owners[owner]
-	return p.slots.ExceedsBacklog(now, class, cost, own.pendingCount, own.pendingCost, limit)
+	return p.slots.ExceedsBacklog(now, cost, own.pendingCount, own.pendingCost, limit, isProtected)
 }
 
 // hasCredit is false for a penalized owner, most of whose requests the log may refuse.

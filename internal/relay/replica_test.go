@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
@@ -225,6 +226,35 @@ func TestPenalizedOwnerHasNoCredit(t *testing.T) {
 	r := newReplicaTest(t, 1)
 	r.relay.Directory.view.Priorities[1].Class = priority.Penalized
 	require.Equal(t, relayprotocol.Held, r.sendOffer(r.newOffer(1, 1, true)))
+}
+
+func TestFloodOfShortRunsGetsNoLongRunRefused(t *testing.T) {
+	r := newReplicaTest(t, 2)
+	for index := range byte(20) {
+		r.queue.Push(slots.Entry[record.Digest]{Run: record.Digest{index}, Owner: 2, Class: priority.BestEffort, Cost: time.Second})
+	}
+	r.queue.Schedule(r.now, func(record.Digest) {}, func(record.Digest) {})
+	require.Equal(t, relayprotocol.Accepted, r.sendOffer(r.newOffer(1, 10_000, false)))
+}
+
+func TestRefusedLongJobGetsNoShortJobRefused(t *testing.T) {
+	p := newPort(t, 1)
+	p.getVerdict = func(_ record.WorkerID, offer *relayprotocol.PeerMessage) relayprotocol.Verdict {
+		if isLong(offer.Request) {
+			return relayprotocol.Full
+		}
+		return relayprotocol.Accepted
+	}
+	var short *modelJob
+	p.costMs = uint32(maxBacklog.Milliseconds())
+	long := p.submit("a", 0)
+	p.costMs = 0
+	p.schedule(replyValidity/4, func() {
+		require.Equal(t, []deviceprotocol.AnswerKind{deviceprotocol.AnswerRefused}, long.answers)
+		short = p.submit("b", 0)
+	})
+	p.runUntilIdle()
+	require.NotNil(t, short.ack)
 }
 
 func TestLongRunDoesNotSuspendAnotherForLong(t *testing.T) {

@@ -9,14 +9,14 @@ import (
 
 // ExceedsBacklog implements relay.Slots. The order depends on classes and shares, which later runs change. So it assumes that
 // the new run goes first, and then the shortest. A short run then adds at most its own cost, however long the others are.
-func (q *Queue[T]) ExceedsBacklog(now time.Duration, lowestClass priority.Class, cost time.Duration, pendingCount int, pendingCost, limit time.Duration) bool {
+func (q *Queue[T]) ExceedsBacklog(now, cost time.Duration, pendingCount int, pendingCost, limit time.Duration, isProtected func(priority.Class, time.Duration) bool) bool {
 	limit = limit * 100 / time.Duration(max(q.speed.percent, 100))
 	if len(q.entries)+pendingCount < q.slotCount || q.costSum+pendingCost+cost <= limit*time.Duration(q.slotCount) {
 		return false
 	}
 	remaining := slices.Repeat([]time.Duration{pendingCost / time.Duration(max(pendingCount, 1))}, pendingCount)
 	for _, e := range q.entries {
-		if e.Class <= lowestClass {
+		if isProtected(e.Class, e.Cost) {
 			remaining = append(remaining, max(e.Cost-e.getSlotTime(now), 0))
 		}
 	}
