@@ -162,9 +162,29 @@ func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bo
 	isProtected := func(class priority.Class, runCost time.Duration) bool {
 		return class <= ownClass || class != priority.Penalized && min(cost, runCost) >= maxBacklog
 	}
-	// The pending runs of other owners do not count, since an offer without an input costs its relay nothing.
-	own := &p.owners[owner]
-	return p.slots.ExceedsBacklog(now, cost, own.pendingCount, own.pendingCost, limit, isProtected)
+	own, rivalCount := &p.owners[owner], 0
+	if isLong(request) {
+		rivalCount = p.countRivalOffers(owner)
+	}
+	return p.slots.ExceedsBacklog(now, cost, own.pendingCount+rivalCount, own.pendingCost+time.Duration(rivalCount)*cost, limit, isProtected)
+}
+
+// countRivalOffers returns the long runs of the other owners that lack their inputs, so that a free slot is not promised to each. Such offers
+// cost a liar nothing. So one counts for each owner, and no more than the worker has long runs with their inputs.
+func (p *Replica) countRivalOffers(owner record.Owner) int {
+	var hasOffer [record.OwnerCount]bool
+	readyCount := 0
+	for _, known := range p.byDigest {
+		switch {
+		case !isLong(known.request) || known.vote != nil:
+		case known.isPending:
+			hasOffer[known.request.JobID.Device.Owner] = true
+		default:
+			readyCount++
+		}
+	}
+	hasOffer[owner] = false
+	return min(countTrue(hasOffer[:]), readyCount)
 }
 
 // hasCredit is false for a penalized owner, most of whose requests the log may refuse.
