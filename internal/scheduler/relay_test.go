@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/priority"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
@@ -165,4 +166,21 @@ func runRelayHedges(t *testing.T, observe observer) {
 		return isExtension && extension.RequestDigest == digest && extension.Reason == record.ReasonOverdue
 	}
 	require.True(t, slices.ContainsFunc(c.advanceClock(2200), isHedge))
+}
+
+// runRelayBorrowed exceeds the share of owner 0, and then leaves one run without a vote.
+func runRelayBorrowed(t *testing.T, observe observer) {
+	const carrier = 4
+	c, replicas := newCluster(t, 14, 4, observe), listFirstWorkers(1, 2, 3)
+	for isBorrowed := false; !isBorrowed; {
+		task := c.apply(carrier, c.newRelayBatch(carrier, replicas, nil)).NewTasks[0]
+		votes := slices.Concat(c.signVote(replicas[0], task.RequestDigest, correctOutput), c.signVote(replicas[1], task.RequestDigest, correctOutput))
+		if isBorrowed = task.Class == priority.Borrowed; !isBorrowed {
+			require.Equal(t, priority.Guaranteed, task.Class)
+			votes = append(votes, c.signVote(replicas[2], task.RequestDigest, correctOutput)...)
+		}
+		c.apply(carrier, payload.Payload{Votes: votes})
+	}
+	require.Empty(t, c.advanceClock(2900), "a worker may have suspended the run")
+	require.Equal(t, record.ReasonOverdue, findOnly[*record.Extension](t, c.advanceClock(400)).Reason)
 }

@@ -22,6 +22,7 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"relay-batches":       runRelayBatches,
 	"direct-jobs":         runDirectJobs,
 	"relay-hedges":        runRelayHedges,
+	"relay-borrowed":      runRelayBorrowed,
 	"waiting-requests":    runWaitingRequests,
 	"relay-without-seats": runRelayWithoutSeats,
 	"revocations":         runRevocations,
