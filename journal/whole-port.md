@@ -102,3 +102,17 @@ Of the slowest 2%, 42% came in the first second, when the attack begins and the 
 - **Bytes on one path.** A pair of machines carries 20 to 85 MB/s, so 5 MB take 60 to 250 ms a hop. Only splitting one input over several paths would shorten that.
 - **Five of five seats.** With two liars, the ack and the endorsements both wait for the slowest honest seat, which lost 40% of its time. A job that is shorter than a pass still waits for its ack.
 - **A round trip of offers,** 14 ms, precedes the forwarding.
+
+## Other routes for an input
+
+**Question:** the second hop was the largest phase of a quarter of the slowest jobs. Would another route, an earlier bypass or an earlier choice of replicas shorten the tail?
+
+**No.** Machines change too quickly to compare runs, so [a patch](patches/input-route-variants.patch) let the low bits of each input's size select three variants within one run. These are three runs of a seventh under the attack, with about 10% steal, and 29,000 jobs on each side:
+
+| Variant | Honest p50 / p90 / p99 without it, ms | With it | Hedged jobs |
+|---|---|---|---|
+| The relay feeds both replicas | 41 / 66 / 120 | 38 / 63 / 118 | 0.4 to 0.6% |
+| Half of the timeout for an input | 40 / 65 / 120 | 40 / 65 / 119 | 0.3 to 0.7% |
+| The first three acceptances are the replicas | 41 / 66 / 120 | 38 / 63 / 119 | 0.6 to 0.4% |
+
+The first and the third save 3 ms where links are half idle. The first doubles the bytes of the busiest owner's relays, and the third ignores [the links' queues](link-queues.md), so neither was taken.
