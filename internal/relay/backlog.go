@@ -15,9 +15,11 @@ const (
 	// The bases of all relays queue at the same seats, so they divide fleetBaseWindow. A longer queue would outlast batchLifetime.
 	fleetBaseWindow              = 2048
 	minBaseWindow, maxBaseWindow = 2, 32
-	// Until a job has been in the window for burstDuration, burstJobCount more may enter. So a burst waits for no earlier acks.
+	// Until a job has been in the window for burstDuration, burstFactor times the base more may enter. So a burst waits for no earlier acks.
 	burstDuration = targetAckDelay / 2
-	burstJobCount = 256
+	burstFactor   = 8
+	// maxWaitingJobs is the most that the relay reads ahead of its window.
+	maxWaitingJobs = 256
 )
 
 // jobQueue is oldest first. It may still have jobs that no longer belong there.
@@ -80,7 +82,7 @@ func (r *Relay) IsBacklogMoving(now time.Duration) bool {
 }
 
 // IsBacklogFull reports whether the caller should read no further request. To read and check them would take the cores from the open jobs.
-func (r *Relay) IsBacklogFull() bool { return r.backlog.waitingCount >= burstJobCount }
+func (r *Relay) IsBacklogFull() bool { return r.backlog.waitingCount >= maxWaitingJobs }
 
 // awaitsWindow reports whether j, which has no run, must wait before it is bound.
 func (r *Relay) awaitsWindow(j *job) bool {
@@ -90,7 +92,7 @@ func (r *Relay) awaitsWindow(j *job) bool {
 	case j.isWaiting:
 	case j.isAdmitted: // A deferred job waits once, or it could fall behind the later jobs of its device.
 		r.enterWindow(j)
-	case b.waitingCount > 0 || r.countExcessJobs() >= burstJobCount || r.countExcessJobs() >= 0 && r.now-oldest.enteredAt >= burstDuration:
+	case b.waitingCount > 0 || r.countExcessJobs() >= burstFactor*r.getBaseWindow() || r.countExcessJobs() >= 0 && r.now-oldest.enteredAt >= burstDuration:
 		j.isWaiting, b.waiting, b.waitingCount = true, append(b.waiting, j), b.waitingCount+1
 	default:
 		j.isAdmitted = true

@@ -15,12 +15,16 @@ const maxDeliveryOutputBytes = 256 << 10
 // A delivery costs a signature, its checks at three seats, and a write, so deliveries are one part in deliveriesPerAckDelay of the time to an ack apart.
 const (
 	deliveriesPerAckDelay = 16
-	maxDeliveryInterval   = 20 * time.Millisecond
+	// Beyond overloadAckDelay the seats are short of cores, and one part in overloadDivisor of the excess is added.
+	overloadAckDelay    = targetAckDelay / 2
+	overloadDivisor     = 3
+	maxDeliveryInterval = 150 * time.Millisecond
 )
 
 // GetDeliveryInterval returns how long the caller collects messages for a seat after each delivery. So a job costs less as the log slows down.
 func (r *Relay) GetDeliveryInterval() time.Duration {
-	return min(r.GetAckDelay()/deliveriesPerAckDelay, maxDeliveryInterval)
+	delay := r.GetAckDelay()
+	return min(delay/deliveriesPerAckDelay+max(delay-overloadAckDelay, 0)/overloadDivisor, maxDeliveryInterval)
 }
 
 // BuildDeliveries merges the messages for one seat, of the relay with key. The caller signs each batch.
