@@ -225,6 +225,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.deviceAPI = deviceapi.New(deviceapi.Config{
 		Manifest: m, Owner: owner, Ledger: s.ledger, Window: &s.intake.Window, Logger: logger, WrapAnswerWriter: s.options.WrapAnswerWriter,
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
+		IsJobOpen:        func(request *record.Request) bool { return s.state.IsJobOpen(m.ID().Hash(request)) },
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		MayDenyOutcome:   s.endorser.MayDenyOutcome,
 		FetchInput:       s.fetchInput,

@@ -282,7 +282,7 @@ func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []devicepro
 		case watch.AckHeight == 0:
 			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: watch.Tag, Request: watch.Request})
 		default:
-			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCollect, Tag: watch.Tag, JobID: watch.Request.JobID, AckHeight: watch.AckHeight})
+			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCollect, Tag: watch.Tag, JobID: watch.Request.JobID, Request: watch.Request, AckHeight: watch.AckHeight})
 		}
 	}
 	for _, tag := range delivery.CanceledTags {

@@ -161,6 +161,8 @@ func (b *answerBuilder) addStoredJob(to *subscription, loggedHeight uint64) {
 			b.server.deferLookup(to, max(b.server.config.Backend.GetStatus().GetAppliedHeight(), 1))
 		}
 		return
+	} else if errors.Is(err, errLookupLimit) && to.session.isFollower && to.acked && to.isJobOpen {
+		return // The relay misses only earlier extensions. A refusal would send the job's device to the seats.
 	} else if err != nil {
 		b.addAnswer(to, b.server.explainLookupError(err))
 		return
@@ -182,7 +184,7 @@ func (b *answerBuilder) addSkippedRecords(to *subscription) {
 	if skippedHeight == to.skippedHeight {
 		return
 	}
-	if to.skippedHeight = skippedHeight; to.acked {
+	if to.skippedHeight, to.isJobOpen = skippedHeight, false; to.acked {
 		b.addStoredJob(to, max(to.query.AckHeight, skippedHeight))
 	} else if b.server.isSequenceUsed(to.query.JobID) {
 		b.addStoredJob(to, 0)

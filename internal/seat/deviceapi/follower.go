@@ -23,7 +23,7 @@ func (s *Server) OpenFollower(ctx context.Context, send func([]byte) error, abor
 }
 
 // Follow applies queries, and returns the number of open subscriptions. A submission only subscribes: the caller
-// proposes it afterwards.
+// proposes it afterwards. A collection has its Request too.
 func (f *Follower) Follow(queries []deviceprotocol.Query) (subscriptionCount int) {
 	s, server := f.session, f.session.server
 	var added []*subscription
@@ -41,7 +41,7 @@ func (f *Follower) Follow(queries []deviceprotocol.Query) (subscriptionCount int
 		case isReserved != nil && isReserved(query.JobID.Device):
 			verdicts[index] = verdictOtherOwner
 		case query.AckHeight != 0 || server.isSequenceUsed(query.JobID):
-			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: query.AckHeight}
+			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: query.AckHeight, IsOpen: server.config.IsJobOpen != nil && server.config.IsJobOpen(query.Request)}
 		default:
 			verdicts[index].Code = intake.Pending
 		}

@@ -85,6 +85,8 @@ type Config struct {
 	ListRelays func(record.Owner) (relays []record.Endpoint, isKnown bool)
 	// MayDenyOutcome, unless nil, is that of the seat's endorser.
 	MayDenyOutcome func(requestDigest record.Digest) bool
+	// IsJobOpen, unless nil, reports whether the applied log has request, and no outcome of it.
+	IsJobOpen func(request *record.Request) bool
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.
 	IsDeviceReserved func(record.DeviceID) bool
 	// WrapAnswerWriter, if set, wraps the writer of all streams. Only tests and the lab set it.

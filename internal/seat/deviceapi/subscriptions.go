@@ -36,7 +36,7 @@ type subscription struct {
 
 	// Only the session's writer uses the rest, once the subscription is registered.
 	authorized, acked, ended bool
-	// isAdmitted and isJobOpen describe the first verdict on a submission.
+	// isAdmitted and isJobOpen describe the first verdict. isJobOpen ends when the seat skips heights.
 	isAdmitted, isJobOpen bool
 	enrollmentCount       uint64 // of the owner, from before the signature was checked
 	skippedHeight         uint64 // Server.skippedHeight at the registration, or at the last addSkippedRecords

@@ -64,6 +64,12 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 	return key, known
 }
 
+// IsJobOpen reports whether the log has the job with requestDigest, and no outcome of it.
+func (s *State) IsJobOpen(requestDigest record.Digest) (isOpen bool) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) { _, isOpen = state.FindJob(requestDigest) })
+	return isOpen
+}
+
 // IsDeviceReserved reports whether id names a device of a former owner.
 func (s *State) IsDeviceReserved(id record.DeviceID) (isReserved bool) {
 	s.ReadScheduler(func(state *scheduler.Scheduler) { isReserved = state.IsDeviceReserved(id) })
