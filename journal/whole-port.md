@@ -116,3 +116,7 @@ Of the slowest 2%, 42% came in the first second, when the attack begins and the 
 | The first three acceptances are the replicas | 41 / 66 / 120 | 38 / 63 / 119 | 0.6 to 0.4% |
 
 The first and the third save 3 ms where links are half idle. The first doubles the bytes of the busiest owner's relays, and the third ignores [the links' queues](link-queues.md), so neither was taken.
+
+## The release
+
+**Questions:** on one set of machines, how do 392890d, this build and the floor compare, with and without the attack? And do [the harder conditions](limits.md) hold with inputs of real size?
