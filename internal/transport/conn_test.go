@@ -14,7 +14,10 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+// After a rejected request, net/http sleeps for 500 ms, which outlasts goleak's retries.
+func TestMain(m *testing.M) {
+	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("net/http.(*conn).closeWriteAndWait"))
+}
 
 func newConnPair(t *testing.T) (sender, receiver *Conn) {
 	left, right := net.Pipe()
