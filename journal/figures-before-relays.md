@@ -72,7 +72,7 @@ and the last two have real kernels on 14 workers. Each list has the seeds 7101 t
 
 A run took 1.13 times its cost in CPU time, so the last two rows use about 78% and 92% of the hardware for certified runs.
 
-With the counters of rules version 46, the model's same 300 seeds meet the two bounds in 91.7% and 90.0% of the scenarios, and 7 and 6 have a refusal. So the counters cost the fallback 4 and 7 points.
+With the counters of rules version 46, the model's same 300 seeds meet the two bounds in 91.7% and 90.0% of the scenarios, and 7 and 6 have a refusal. That is 4 and 7 points fewer, and [the worst cases had one cause](bugs/t9-inputless-jobs-stop-a-slow-fleet.md).
 
 ## The simulator's coverage
 

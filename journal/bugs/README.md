@@ -64,6 +64,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | PC3 | [Equal MQTT messages under one packet ID are one job](pc3-reused-packet-id.md) | open |
 | DC1 | [Two liars and one wiped seat keep a hedged direct job open](../changed-tests.md#expected-failures) | open |
 | T8 | [Some tests were likely to fail now and then](t8-flaky-tests.md) | partly fixed |
+| T9 | [Jobs without inputs stopped a fleet of slow machines](t9-inputless-jobs-stop-a-slow-fleet.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](y1-resend-on-new-connection.md) | partly fixed |
 | Y6 | [A few undercharged jobs got other owners' jobs refused](y6-undercharged-jobs-and-admission.md) | partly fixed |
 | N22-4 | [A measured slowdown never expired](n22-4-stale-slowdown.md) | fixed |
@@ -520,7 +521,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 - Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
 - After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
 - A forged draft that rotates honest seats' TLS keys may block a poll.
-- An own seat that always answers "links full" blocks its devices.
 - Only in the scheduler's model: on two shared cores for 400 s, about 5% of 2 s jobs at 0.8 a second fail, and all 4 s jobs at 0.5 a second.
 - At a round trip of 2 s, small jobs once waited up to 44 s for an ack, as if the uplink were busy. None failed.
 - Admission may count a suspect owner as having room. In the scheduler's model, a flood of 2 s jobs on seven slots failed 12; a real burst failed none.
