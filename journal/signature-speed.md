@@ -50,3 +50,17 @@ signature with 30,000 devices, three alternating runs of its `BenchmarkDeviceBat
 
 The predicted gain of a fifth did not appear. An expanded key takes over 1 KB, so the likely cause is that reading it from memory
 costs as much as computing it.
+
+## Tables for 1,000 workers
+
+With 1,000 workers, votes' signatures were 22% of a seat's CPU. Only 320 keys could have a [large table](seat-cpu.md#signatures), and the others took 118 point operations a check instead of 63.
+`BenchmarkStrictVerification` in batches of 32, as the mean and the least of 15 runs, with the four shapes side by side on a busy machine:
+
+| Digit bits, and digits a row | KiB a key | Large tables | µs with 238 keys | With 1,000 keys |
+|---|---:|---:|---|---|
+| 7, 1 (before) | 222 | 320 | 14.8, 11.0 | 16.3, 14.5 |
+| 6, 1 | 129 | 1,024 | 16.1, 12.5 | 15.2, 15.0 |
+| 7, 2 | 114 | 1,024 | 15.5, 12.0 | 14.6, 11.9 |
+| **6, 2** | 66 | 1,024 | 14.9, 13.4 | 14.5, 11.7 |
+
+So a check takes a tenth to a fifth less with 1,000 keys. With 238 the means are equal, though the best run is slower, and the tables take 15 MiB instead of 52. The base point's table also no longer takes a lock, which was not measured by itself.

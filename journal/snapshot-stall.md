@@ -58,3 +58,31 @@ Seats use the last, with pauses of up to 20 ms. A fetched snapshot is saved at o
 
 The same test with ledgers that grow by 3 MB/s showed no gain from starting the writeback, or syncing, after each chunk. Half its windows had
 heavy steal time, so it could not have shown a small one.
+
+## 300,000 devices
+
+On the last release the p99 rose to about 220 ms at each snapshot. The stall was still there: the body has over 20 MB, and one pass of SHA-256 cannot be divided among cores.
+With seven seats on four busy cores the commit took 77 to 532 ms, and a second's p99 rose from about 80 to 373 ms.
+
+`BenchmarkSnapshotStall` changes 12,000 devices a second, uniformly, which is the worst case for a cache. Four cores of a busy AMD EPYC virtual machine, three runs in turn with the first row:
+
+| Version | The snapshot's commit, ms | Other commits together, ms an interval |
+|---|---|---|
+| One hash of the body, with encoders ahead of it | 25 to 40 | 0 |
+| A digest of parts of 32 devices. Each is cached, and one sweep encodes them in the last twentieth of the interval | 11, 15, 12 | 65 to 92 |
+| **The same, but each commit of that time also encodes the swept parts that it has changed** | 2.4, 2.8, 2.1 | 114 to 149 |
+
+The second column is spread over about 100 commits. The cache keeps one copy of the devices' encoding, about 90 bytes each. The scheduler's bytes are unchanged, but the digest needed body version 4 and rules version 47.
+
+**Wrong guess:** that one sweep would leave 2 ms. The parts that had changed again since their turn were a third of all.
+
+These were not built:
+
+| Option | Why not |
+|---|---|
+| Cached parts without a sweep | 120,000 jobs an interval change nearly all 9,400 parts. |
+| Parts that are always current | It puts 5 µs and 3 KB of garbage on every job, twenty times as often. |
+| Hash on the checkpoints' goroutine, and let commits proceed | Every later checkpoint holds the digest of its predecessor, so acks and outcomes would wait as long. |
+| Put the digest into a later checkpoint | It changes what every reader of a snapshot file verifies. |
+
+A part that kept an outdated encoding would make seats diverge. So the scheduler's restore test and its fuzzer compare the cached parts with a fresh encoding after every commit.
