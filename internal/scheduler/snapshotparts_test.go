@@ -11,6 +11,7 @@ import (
 
 // joinSnapshotParts differs from AppendSnapshot if a part has kept an outdated encoding.
 func joinSnapshotParts(s *scheduler.Scheduler) (joined []byte) {
+	s.EncodePrincipalParts(1)
 	for _, part := range s.ListSnapshotParts() {
 		part.Encode()
 		joined = append(joined, part.Bytes[4:]...)
