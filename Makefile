@@ -14,7 +14,7 @@ FUZZ_PACKAGES ?= ./...
 # Needs Go, Node.js 20 and Chromium. The cluster tests follow the real clock, so nothing runs beside them.
 test: js/node_modules $(PYTHON_ENVIRONMENT)
 	go test -timeout 30m $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
-	go test -timeout 30m -p 1 $(CLUSTER_PACKAGES)
+	go test -timeout 60m -p 1 $(CLUSTER_PACKAGES)
 	cd js && npm test
 	cd python && $(PYTHON_TOOLS)/pytest
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -26,15 +27,15 @@ import (
 )
 
 const (
-	modulePath = "github.com/kaldmark-port/tallyport"
-	// testTimeout ends a test that hangs. It is not a speed limit.
-	testTimeout  = 2 * time.Minute
+	modulePath   = "github.com/kaldmark-port/tallyport"
 	pollInterval = 20 * time.Millisecond
 	// maxParallelClusters bounds the processes and syncs on a machine with many cores.
 	maxParallelClusters = 6
 )
 
 var (
+	// testTimeout ends a test that hangs. It is not a speed limit, so it grows below four cores, which two loaded clusters saturate.
+	testTimeout = 2 * time.Minute * time.Duration(max(6/runtime.GOMAXPROCS(0), 1))
 	// executable is the path of the binary that TestMain builds.
 	executable       string
 	clusterSemaphore = make(chan struct{}, maxParallelClusters)
