@@ -90,6 +90,7 @@ go test ./internal/e2e -run LiveUpgrade -v -upgrade-concurrency 8
 | Found | Cause | Change |
 |---|---|---|
 | Three accepted jobs ended as `deadline_exceeded`. | One seat died 2.7 s before the drain, and its worker had runs. All other workers were draining, so none could take them. The steps said to wait until no job is open, which was the jobs' deadline. | Enact the amendment after 5 s at the latest. Open jobs cross the epoch, the old workers exit 2 s after they lose their seat, and devices upload to the new ones. |
+| A staged seat that missed the switch stayed on the old binary for good, if it returned after the others' next snapshot. The first runs passed, since it returned within 10 s. | The old binary switches only after it has fetched the new epoch's state. It cannot verify a digest over [a snapshot's parts](snapshot-stall.md), which this build introduced. | The last step restarts such a seat with the new binary, and the test waits for that snapshot. To serve the old format instead, seats would have to keep the epoch's first snapshot and recognize old peers. |
 | The steps lacked a firewall change. This was found by reading, since loopback has no firewall. | Relays connect to every owner's seat. The release's manual opens a seat only to its own workers. | A step of its own. |
 | The changelog said both to upgrade devices first and to do so at any time, and had this release's kernel changes under 392890d too. | It referred to the earlier release's steps. | It has its own steps. |
 

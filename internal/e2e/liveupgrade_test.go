@@ -118,6 +118,20 @@ func (p *testPort) restartWorkers() {
 	}
 }
 
+// waitForSnapshots returns once each seat has stored a further one.
+func (p *testPort) waitForSnapshots(owners []*testOwner) {
+	start := time.Now()
+	for _, owner := range owners {
+		waitUntil(p.ctx, p.t, func() error {
+			info, err := os.Stat(owner.getPath("data/snapshot"))
+			if err == nil && info.ModTime().Before(start) {
+				err = fmt.Errorf("the snapshot of %s is from %v", owner.name, info.ModTime())
+			}
+			return err
+		})
+	}
+}
+
 // pinShellKernel ends the founding epoch. It also makes the workers keep inputs.
 func (p *testPort) pinShellKernel() {
 	drafter := p.owners[0]
@@ -187,8 +201,13 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 		require.Equal(t, epoch+1, collectOpenJob().Certificate.GetEpoch())
 		require.Error(t, unstaged.seat.Wait())
 		waitForCertificates(timely)
+		// The previous release cannot verify this build's snapshots, so its late seat waits until it is replaced.
+		p.waitForSnapshots(p.owners[:5])
 		unstaged.startSeat(executable)
 		down.startSeat(installedPath)
+		down.seat.waitForOutput(ctx, t, "it runs another rules version or epoch")
+		down.seat.kill()
+		down.startSeat(executable)
 	} else {
 		p.drainWorkers()
 		p.restartWorkers()
