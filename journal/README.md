@@ -16,6 +16,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [counters](counters.md) | Replacing the log's estimates with a window, pending runs and counts of missed votes. |
 | [relay-hedging](relay-hedging.md) | Hedges, delays and refusals at the relay; a seventh of the port and the hard cases on that path. |
 | [busy-device](busy-device.md) | One device over several relays, and the requests that wait in the log for their predecessors. |
+| [worker-loss](worker-loss.md) | What a silent relay or replica costs, a power cut at full size, and a cold start. |
 | [whole-port](whole-port.md) | The relay path on 247 machines: a collapse and its causes, a cheaper stand-in, and where the time goes. |
 | [limits](limits.md) | Harder conditions, a power loss, 1,000 workers and real kernels on separate machines: what gives first. |
 | [device-to-relay](device-to-relay.md) | Flow control without an estimate of the uplink, and telling a stopped relay from a slow link. |

@@ -29,7 +29,7 @@ What remains:
 
 - `input_memory_mib` does not count connections. They take about 117 KiB each after a photo, and the limit of 4,096 bounds them. So a worker's total is that setting plus up to 0.9 GiB.
 - These runs have no peak load beside the connections. A seat with both, or with owners that hold 384 MiB of large requests each, can exceed 1 GiB.
-- On three cores, 12,000 devices with `--workers 7 --concurrency 3000` ended with a job that failed as `input_unavailable`. The cause is not traced; only a job without a relay has a deadline during its upload.
+- On three cores, 12,000 devices with `--workers 7 --concurrency 3000` ended with a job that failed as `input_unavailable`. The lab's process had [run out of descriptors](worker-loss.md#a-cold-start).
 
 ## A device's CPU time
 

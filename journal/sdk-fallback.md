@@ -54,3 +54,21 @@ The client has 8,950 lines without tests, from 9,850. The aim was 2,000 fewer. T
 - The throttle of a directory's polls keeps hundreds of commands from starving the one that holds the lock. It has nothing to do with the seats.
 - Unary calls could replace the stream to a seat, and the collection. By reasoning, a device would then have one request in flight, and a seat of 392890d three times the memory for each device.
 - K15 cannot be fixed on this path: the deadline starts at the ack, and no window helps once one input needs 25 s.
+
+## Where the time goes
+
+`port` at 30 jobs/s for 10 s with `--direct-upload`, on 14 workers and four shared cores, at rules 50. This is one small run of 300 jobs, without faults. The fallback was not measured at full size.
+
+| Phase, ms | Typical | Slowest 1% | p99 of half of the processes; 90%; the last |
+|---|---:|---:|---|
+| Hashing, and waits in the SDK | 1.6 | 11 | 26; 26; 26 |
+| Device to seat | 1.4 | 1 | 13; 22; 22 |
+| The request's ordering, and the task | **26.5** | 38 | 52; 64; 65 |
+| Input to the first worker | 9.5 | **55** | 30; 55; 86 |
+| Input to the last voter | 10.6 | **47** | 36; 60; 85 |
+| Slot, run beyond its cost, and vote to the seat | 2.0 | 2 | |
+| The vote's ordering | **22.9** | 28 | 49; 68; 68 |
+| Proof, delivery and verification | 7.3 | 12 | |
+| All | 82 | 193 | |
+
+The cores computed for 49% of the time, spent 27% in the kernel and 3% on disk, lost 4% to steal, and were idle for 17%. The two passes through the log are 60% of a typical job, since neither overlaps the upload. The slowest jobs all had large inputs.
