@@ -23,19 +23,25 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	return pacedFile{file}, nil
+	return &pacedFile{File: file}, nil
 }
 
-type pacedFile struct{ vfs.File }
+type pacedFile struct {
+	vfs.File
+	hasUnsyncedPiece bool
+}
 
-func (f pacedFile) Write(data []byte) (writtenBytes int, err error) {
+func (f *pacedFile) Write(data []byte) (writtenBytes int, err error) {
 	for piece := range slices.Chunk(data, pacedWriteBytes) {
-		count, err := f.File.Write(piece)
-		if writtenBytes += count; err == nil && writtenBytes < len(data) {
-			err = f.SyncData()
+		if f.hasUnsyncedPiece {
+			if err := f.SyncData(); err != nil {
+				return writtenBytes, err
+			}
 			time.Sleep(rand.N(maxWritePause))
 		}
-		if err != nil {
+		f.hasUnsyncedPiece = true
+		count, err := f.File.Write(piece)
+		if writtenBytes += count; err != nil {
 			return writtenBytes, err
 		}
 	}

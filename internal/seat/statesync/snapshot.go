@@ -16,6 +16,7 @@ package statesync
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -125,7 +126,10 @@ func (s *Store) SaveGradually(snapshot *Snapshot) error {
 }
 
 func (s *Store) saveThrough(fileSystem vfs.FS, snapshot *Snapshot) error {
-	return durable.ReplaceFile(fileSystem, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
+	// The body ends the file, so it needs no copy: its length replaces that of an empty one.
+	start := codec.Append(nil, &Snapshot{Entry: snapshot.Entry})
+	binary.BigEndian.PutUint32(start[len(start)-4:], uint32(len(snapshot.Body)))
+	return durable.ReplaceFile(fileSystem, s.getPath(), io.MultiReader(bytes.NewReader(start), bytes.NewReader(snapshot.Body)))
 }
 
 // readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
