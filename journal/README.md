@@ -43,6 +43,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [shared-checks](shared-checks.md) | Three seats check a device signature for all seven. |
 | [cpu-overload](cpu-overload.md) | Why the relay path collapsed when cores were short, and the window, timeouts and challenges that keep it stable. |
 | [seat-cpu](seat-cpu.md) | Where a relayed job's CPU time goes, and the tables that halve a signature check. |
+| [data-path-cpu](data-path-cpu.md) | The CPU time of a job of real size against the floor, and why messages rather than bytes set it. |
 | [slow-fifth-seat](slow-fifth-seat.md) | Why one slow seat paced the log once two liars were restricted, and how those now stand in for it. |
 | [transport](transport.md) | Noticing a silent partition, and its end. |
 | **Storage** | |

@@ -55,3 +55,28 @@ TLS sessions are still not resumed, since that [saves neither CPU time nor a rou
 
 A worker's window of 1 MiB cost a `PUT` of 5 MB four further round trips, and is now 6 MiB. A body that waits for its task is charged to its connection. Offering only HTTP/1.1 would have broken clients without it.
 The limit of 250 streams made a gateway's short call wait behind its long polls, and is now 1,024.
+
+## Garbage
+
+A worker under attack took 1,164 MiB in [the whole port](whole-port.md), with an `input_memory_mib` of 1,024. Stored inputs count as live heap, so the collector let garbage grow as large again.
+A worker now lowers `GOGC` as a seat does, to as little as 10. Inputs hold no pointers, so a collection costs no more for them.
+
+Jobs of 10 s at 40 a second on 7 workers of 320 slots, on four cores, in turn. Cells are the largest worker's peak resident MiB.
+
+| Inputs | Before | After |
+|---|---|---|
+| 1 to 5 MB, which fill about half of the input memory | 997 | 912 |
+| 3 to 5 MB, which overload the cores and the input memory | 1,857, 1,994 | 1,330, 1,417 |
+
+The workers' CPU time did not change. **A full worker still exceeds the setting by 30 to 40%,** since that counts neither the rounding of buffers, nor pooled ones, nor connections. Counting them would have lowered every worker's capacity at an upgrade.
+All four runs of the second row broke a promise. In the two that were examined, one of each build, 4 and 2 of 1,200 accepted jobs failed at their deadline, and one outcome came after 31.7 s. The cause is not traced.
+
+A seat took 950 MiB at 12,000 jobs/s with only 30,000 devices, so it had no room for more at a `GOGC` of 100. Its lowest value is now 50, which holds the heap at 768 MiB up to 512 MiB of live data.
+
+| Unit | Memory | Method |
+|---|---|---|
+| A device that a seat knows | 215 bytes of live heap, and about 90 for [its cached encoding](snapshot-stall.md#300000-devices) | Heap profile with 300,000 devices |
+| A device that is connected to a relay, after an input of 200 KB | 96 KiB resident | `devices --devices 3200 --workers 7` |
+| A seat with 300,000 devices, at 2,000 and 6,000 jobs/s of `peak` | At most 814 and 943 MiB resident | Three runs each; before, 781 and 904 |
+
+So 100,000 devices cost each seat 30 MB of live heap, and each of the busiest owner's relays 110 MiB. A seat at 12,000 jobs/s was not measured again here. **An overloaded seat is not within 1 GiB:** before this change it reached 1.5 to 2.5 GiB, mostly in open jobs and queued deliveries.
