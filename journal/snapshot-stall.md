@@ -74,7 +74,23 @@ With seven seats on four busy cores the commit took 77 to 532 ms, and a second's
 
 The second column is spread over about 100 commits. The cache keeps one copy of the devices' encoding, about 90 bytes each. The scheduler's bytes are unchanged, but the digest needed body version 4 and rules version 47.
 
-**Wrong guess:** that one sweep would leave 2 ms. The parts that had changed again since their turn were a third of all.
+**Wrong guess:** that one sweep would leave 2 ms. By count, about 2,500 of the 9,400 parts have changed again since their turn.
+
+**A cost that was not foreseen:** a seat of 392890d cannot verify the new digest. One that misses an upgrade's switch by over a snapshot interval therefore needs a restart, which is now a step of the upgrade.
+
+On real processes: `peak` for 21 s at 2,000 jobs/s on 14 workers, with enrollments added to the lab's up to 300,000 devices, and a temporary timer in two seats. The builds alternated on a 32-core virtual machine.
+
+| Build | Steal, % | The commit, ms | p99 of the worst second after each snapshot | Of a usual second | Of all jobs |
+|---|---:|---|---|---:|---:|
+| Before | 16 | 24 to 156 | 129, 298 | 34 | 141 |
+| After | 0 | 2 to 3 | 20, 69 | 16 | 17 |
+| Before | 12 | 26 to 42 | 55, 74 | 26 | 40 |
+| After | 0 | 2 to 11 | 21, 24 | 16 | 17 |
+| Before | 0 | 23 to 29 | 33, 46 | 15 | 17 |
+| After | 2 | 2 to 5 | 30, 37 | 16 | 20 |
+
+Only the third run before is comparable. **The stall is gone, but single seconds still show a snapshot.** The rest is not traced. The seven seats save to one disk here, and the save copied the body twice; it now does so once, which was not measured.
+At 6,000 jobs/s, 20 to 30% of steal time hid the p99 in four of six runs. The commit took 5 to 113 ms there, against 36 to 292 before, and 28 to 231 before on quieter cores.
 
 These were not built:
 
