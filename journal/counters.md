@@ -66,6 +66,22 @@ The old build is 82f92787, so the difference includes other changes of the day. 
 | `withhold_costly` | 345, 433 | 280, 229 |
 | The generated attack | 268, 297 | 77, 169 |
 
+## Where the time goes
+
+`peak` at 12,000 jobs/s for 15 and 14 s with rules version 46, on 32 cores that were about 80% busy, with at most 5% steal. One run each. Typical / slowest 1%, in ms:
+
+| Phase | No faults | The generated attack |
+|---|---|---|
+| Waits in the SDK, and device to relay | 3.9 / 57 | 4.4 / 102 |
+| Offers | 2.9 / 9 | 3.7 / 98 |
+| Wait for a slot, and hedges | 0 / 0 | 0 / 0 |
+| Input, run beyond its cost, and vote | 5.4 / 36 | 7.2 / 30 |
+| The vote's ordering | **40** / 131 | **45** / 168 |
+| Proof, delivery and verification | 19 / 96 | 21 / 94 |
+| All | 71 / 329 | 81 / 491 |
+
+Placement costs no wait here. The time goes to the log and to queues for the cores.
+
 ## What got worse
 
 The path through a seat is slower under attack, since the log no longer sees delays below its timers.

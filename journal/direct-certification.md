@@ -66,6 +66,21 @@ On a cluster under attack, `never` against `always`, with one value for each run
 
 The seats took 5% more CPU time there. So it gains where a pass is long and cores are free, and the default asks for both.
 
+### Where the time goes
+
+`peak` at 400 jobs/s for 20 s under the generated attack, with distant seats, on 8 cores. One run each, with 5 and 11% steal. Typical / slowest 1%, in ms:
+
+| Phase | The log alone | Every job direct |
+|---|---|---|
+| From the device to accepted offers | 1.4 / 3.4 | 3.0 / 9.0 |
+| Until the last hedge | 0 / 20 | 0 / 36 |
+| Input, run beyond its cost, and vote | 1.3 / 1.0 | 2.8 / 3.3 |
+| The vote's ordering, or endorsements | **40** / 77 | **23** / 68 |
+| Proof, delivery and verification | **32** / 41 | 0 / 33 |
+| All | 75 / 142 | 28 / 150 |
+
+The limit is the 10 ms of the seats' answer, and a sync. The slowest 1% are hedged jobs and the attack's first second, which the log certifies either way.
+
 ## What the review found
 
 `internal/scheduler/directattack_test.go` has most of these attacks.

@@ -92,6 +92,19 @@ more checks of votes, and twice to three times the work on answers.
 - **Signatures still cost 50 µs.** Three seats must check each one. Only vector code, such as that of [signature-speed](signature-speed.md), would be much faster.
 - **The rest is flat.** Outside the scheduler, no part takes over 8 µs. The wrong guess was that allocation or repeated hashing would hide a large item.
 
+### Longer rounds
+
+The case for 15 s with rules version 49, one run each, with at most 3% steal. At this rate a round takes at least 2.3 times `min_round_time`.
+
+| `min_round_time` | Busiest seat; the least busy, µs a job | Added p50 / p99 of the busiest owner, ms |
+|---|---|---|
+| 2 ms, the default | 196; 171 | 35 / 100 |
+| 6 ms | 163; 139 | 43 / 81 |
+| 16 ms | 135; 111 | 91 / 137 |
+
+So even 27 rounds a second miss the target, at almost three times the median. What remains without any rounds is about 115 µs on these saturated cores, against their limit of 80.
+A seat also spends what it finds: at 12,000 jobs/s its rounds and batches grow, and it takes 141. The default stays, since a seat with its own machine has idle cores, and longer rounds would only add delay there.
+
 ## Workers and devices
 
 A small job takes 1.7 ms of the workers' CPU, in 13 writes with their reads and wake-ups: two each for offers, replies, inputs, votes, deliveries and answers, and the device's one. Sending a small input with its offer would save two.
