@@ -64,4 +64,29 @@ Its gain by itself was within the noise here, where under a third of a quick sea
 
 ## What stands in the way
 
-FINAL
+The whole cases with rules version 50, on seeds that no tuning had seen, with the steal time in percent. Seed 11 ran directly after the machine's first run.
+
+| Case | Seed 11 | Seed 12 | Seed 13 | Target |
+|---|---|---|---|---|
+| `slow-seat-attacked`: p99; honest refusals | **5,869; 9,936** (9) | **658**; 0 (6) | **464**; 0 (0) | 400; 0 |
+| `slow-seats`: p99; the same without faults | 459; 576 (5) | 415; 378 (1) | 271; 419 (0) | Twice that plus 50; 400 |
+| `seat-cpu`: µs a job | **174** (10) | **191** (3) | **193** (0) | 100 |
+
+**`slow-seat-attacked` misses its target,** and the run without any fault is already near it. Typical / slowest 1% in ms, from one run of 12 s each:
+
+| Phase | 28 cores | 24 cores |
+|---|---|---|
+| Waits in the SDK, and device to relay | 5 / 9 | 7 / 73 |
+| Offers and hedges | 4 / 19 | 8 / 83 |
+| Input, run beyond its cost, and vote | 9 / 14 | 12 / 38 |
+| The vote's ordering | **75 / 311** | **118 / 276** |
+| Proof, delivery and verification | 33 / 128 | 45 / 151 |
+| All | 125 / 481 | 189 / 621 |
+| Cores computing; in the kernel; idle, % | 67; 19; 13 | 71; 20; 9 |
+
+- **The cores are full.** A job takes 2.3 ms of CPU time without faults, half of it at workers, so the load needs about 28 cores. Each step of a round then queues for one.
+  The slowest jobs come in the first seconds, when the liars' jobs are still admitted, and in the seconds with 1.2 times the rate.
+- **Beyond the machine's capacity, the busiest device gets the backlog,** since its window binds first. That is seed 11. No job fails.
+- **Silent liars** leave no choice but the slow seat, and the log then has only its capacity. That case was not measured at this rate.
+- **Changes of carrier** send 17 to 20% of the jobs to a second seat in an overload, in two runs on 8 cores. A rival carrier loses its regular challenge about every other time by chance.
+  Leaving open jobs at their old carrier would save most of that, which is an estimated 4% of the CPU time. It was not built.
