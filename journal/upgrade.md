@@ -87,6 +87,8 @@ Each certificate that a device stored, and each that the ledger exports, must ve
 go test ./internal/e2e -run LiveUpgrade -v -upgrade-concurrency 8
 ```
 
+At f472bf82, on three shared cores with 8 open jobs on each device, the two cases had 175 and 381 certified jobs, and none failed. That is a light load, which the cores bound.
+
 | Found | Cause | Change |
 |---|---|---|
 | Three accepted jobs ended as `deadline_exceeded`. | One seat died 2.7 s before the drain, and its worker had runs. All other workers were draining, so none could take them. The steps said to wait until no job is open, which was the jobs' deadline. | Enact the amendment after 5 s at the latest. Open jobs cross the epoch, the old workers exit 2 s after they lose their seat, and devices upload to the new ones. |
