@@ -62,6 +62,8 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [delivered-work](delivered-work.md) | Telling a slow owner from a dishonest one, returning after an absence, and shares in an overload. |
 | [admission](admission.md) | Bounding open work without refusing the busiest honest owner. |
 | [background-runs](background-runs.md) | Late inputs, pulses and ramps: work that gives way to honest jobs. |
+| [backlog-bound](backlog-bound.md) | Throughput at three times the slots, and why workers refuse a run that would delay others. |
+| [job-path-size](job-path-size.md) | What the lines of the job's path are for. |
 | [overload](overload.md) | Leveling off instead of collapsing above the seats' capacity. |
 | **Workers and devices** | |
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |

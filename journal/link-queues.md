@@ -95,6 +95,56 @@ relays know no liar yet, and the measured capacity is too high. Which of the two
 A copy at a quarter of the rate and of the links, on five cores that were 85% busy, had a p99 of 2,490 against a floor of 427, with over 100 honest refusals. A capacity that fades in 1 s instead of 5 gave 2,354. Each is one run.
 Half of the slowest jobs waited at the busiest owner's devices. Without the liars' jobs the p99 was 1,308, where four times the simulator's is 880. The copy does not scale the product's timeouts, so it refuses sooner than the case.
 
+## What stands in the way
+
+**`busy-links`** had 307, 347 and 591 on those seeds at 014582f4, with 1, 22 and 22% steal, and every job traced. In the last run the SDK reported four refusals. The honest links were 68 to 80% busy.
+
+| Phase, ms | Typical | Slowest 1% |
+|---|---|---|
+| In the SDK | 1 | 40, 6, 102 |
+| Until the last hedge | 0 | 58, 34, 25 |
+| Input to the first worker | 18 to 20 | 88, 129, 156 |
+| Input to the last voter | 14 to 23 | 160, 198, 365 |
+| All else | 18 to 33 | 52, 62, 128 |
+
+Transfers take two thirds of the tail. The floor may start each input at the emptiest of 15 links, and knows the liars from the start. A device has one relay, whose link it cannot choose, and the first
+second, in which relays learn of the liars, had a p99 of 550 to 1,116. The simulator gives the same figures at the lab's load, `rate=330`, so these [variants](patches/link-variants.patch) ran there:
+
+| Variant | p99 on three seeds |
+|---|---|
+| None | 356, 416, 378 |
+| The relay delays a transfer by 70% of the reported wait, which approximates first come, first served | 501, 564, 832 |
+| The same with the whole wait, less 20 ms for each MB | 1,532 and more |
+| A relay's uploads weigh on its wait to the first power; to the fourth | 320, 497, 338; 448, 504, 485 |
+| A wait is weighted by both transfers' sizes | 332, 421, 331. Within the noise, and not kept |
+
+Only grants from the receiver, or a device that knows its relays' queues, would gain 30% in the fluid model.
+
+**The highest sustained rate** is 85%, 85% and 91% of the floor's, against a target of 90%. The last one's floor ran at 32% steal. `port` offered 260 jobs/s for 20 s to 21 workers of 215 Mbit/s, which carry 235.
+The floor completed 223, 227 and 204 a second, and the product 190, 193 and 185, with no failed job. It made 3.41 to 3.52 transfers a job instead of 3, which is the whole gap. Which rebindings cause those was not measured.
+
+**A busy device fills its link.** A backlog of 300 inputs on an uplink of 100 Mbit/s was certified in 1.014 times the time of its bytes, at round trips of 0 and 100 ms.
+
+## Random scenarios with bursts
+
+[A script](patches/draw-links.py.txt) drew 42 further cases for `TestLinks`. Slots or links are 85 to 90% busy, with correlated bursts, links that differ by up to 50%, latencies of up to 10 ms, liars, and restarts of workers and seats.
+No job failed, and no check fired. On the last 24, which nothing was tuned to:
+
+| The limit is | p99, s | Refusals of 1,100 to 2,200 jobs | The slowest jobs |
+|---|---|---|---|
+| Workers of 5 to 12 slots | 0.6 to 2.3 | 0 to 160 | Wait for slots in bursts beyond the capacity. With equal shares nearly all are the busiest owner's |
+| Links of 120 to 320 Mbit/s | 1.6 to 20 | 1 to 263 | Wait at their devices, in 11 of 12 cases the busiest owner's |
+
+That owner's own uploads fill 82% of its links when seven owners' are 88% busy, and rivals still add 20 to 30%. **This is not fixed.** Such an owner needs faster links, or more workers.
+
+| Attempt | Result on four or five such cases |
+|---|---|
+| A standing queue refuses nothing | No refusals, and a lower p99 in three of four. But throughput far beyond the links fell from 399 to 359 jobs/s. |
+| It refuses only while uploads are slow too | A tenth of the refusals and no clear gain in the p99. A relay whose sending alone is saturated then queues for 8 s. |
+| `LinkFull` needs a queue of 250 ms in all; a busy relay refuses rivals; seven candidates | No clear gain. |
+
+Six scenarios of `tallyport-lab draw` also ran on real processes, with 7 workers of 16 slots and a sixteenth of the bytes. No job failed, and no subject was refused.
+
 ## The data path's CPU
 
 `port` at 100 jobs/s on 7 workers, on five shared cores. CPU time varied by 40% between runs there, so the unit is the time of one SHA-256 pass over the job's three copies, from `perf`.

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug, with those that are not wholly fixed first. [The README](../../README.md#known-issues) tells users what to do about those.
+One entry for each bug, with those that are not wholly fixed first. [The README](../../README.md#known-issues) tells users what to do about those, and [one table](queues-and-admission.md) says why those of queues and admission remain.
 An ID that starts with N names a find of a later test, by a model that wrote none of the code. An entry without an ID began as a lead from reading the code.
 
 | ID | Bug | State |
@@ -14,7 +14,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | K3 | [A rotation kept what the leaked key had enrolled](k3-enrollments-of-leaked-key.md) | partly fixed |
 | K4 | [A wiped seat stayed stuck after both attackers turned correct, and three wiped seats end the log](k4-stuck-wiped-seat.md) | partly fixed |
 | K5 | [In a stall two faulty seats could fill the WAL, and make an isolated seat buffer 1 GiB each](k5-stall-fills-wal.md) | partly fixed |
-| K7 | [Accepted jobs failed when many devices shared one link](k7-devices-on-one-link.md) | open |
+| K7 | [Accepted jobs failed when many devices shared one link](k7-devices-on-one-link.md) | fixed, except without a relay (K15) |
 | K7 | [Accepted jobs failed at four slots for each core](k7-four-slots-for-each-core.md) | partly fixed |
 | K7 | [Accepted jobs failed on saturated worker links](k7-saturated-worker-links.md) | partly fixed |
 | K8 | [An owner within its share was refused beside others' overload](k8-refused-within-share.md) | partly fixed |
@@ -36,7 +36,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N13-3 | [A poll downloads all epoch proofs from each seat](n13-3-poll-downloads-history-from-each-seat.md) | partly fixed |
 | N13-12 | [A raised minimum cost failed a job and all its retries](n13-12-raised-minimum-cost.md) | partly fixed |
 | N15-2 | [Accepted jobs failed after a hard link to a kernel's files](n15-2-hard-link-fails-jobs.md) | partly fixed |
-| N15-4 | [Bursts of long jobs were accepted and failed](n15-4-bursts-of-long-jobs.md) | partly fixed |
 | N15-5 | [Two owners that never vote failed honest long jobs](n15-5-withheld-long-jobs.md) | partly fixed |
 | N27-4 | [`touch` failed open jobs although the vectors took less than 20 s](n27-4-vector-time-bound.md) | open |
 | N29-1 | [Above a round trip of 0.5 s, a command used the old minimum cost](n29-1-minimum-cost-at-long-round-trips.md) | open |
@@ -241,6 +240,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N14-13 | [`dev`'s upgrade enacted an epoch a second time](n14-13-dev-upgrade-repeats-an-epoch.md) | fixed |
 | N15-1 | [The seccomp filter did not apply to 32-bit system calls](n15-1-32-bit-system-calls.md) | fixed |
 | N15-3 | [A small fleet accepted more long jobs than it could finish](n15-3-long-jobs-on-a-small-fleet.md) | fixed |
+| N15-4 | [Bursts of long jobs were accepted and failed](n15-4-bursts-of-long-jobs.md) | fixed |
 | N15-6 | [A closed memory file with several mappings escaped `memory_mib`](n15-6-memory-file-in-parts.md) | fixed |
 | N16-1 | [A capitalized fault passed as a name](n16-1-capitalized-fault.md) | fixed |
 | N16-2 | [A faded character on stripes was dropped](n16-2-faded-character-on-stripes.md) | fixed |

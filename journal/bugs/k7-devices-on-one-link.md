@@ -1,6 +1,8 @@
 # K7: accepted jobs failed when many devices shared one link
 
-State: open
+State: fixed, except without a relay
+
+Through a relay no deadline runs during an upload, and the test below passes. Without one this is [K15](k15-uplink-slows-down.md). The rest describes the earlier design.
 
 Known from [the measurements](../pacing.md#many-devices-on-one-congested-link).
 

@@ -1,6 +1,8 @@
 # N15-4: bursts of long jobs were accepted and failed
 
-State: partly fixed
+State: fixed
+
+Workers now [bound their backlog](../backlog-bound.md), and `TestRelayedLongJobsFailNoJob` and `TestBurstsOfTheLongestJobsFailNoJob` pass. The rest describes the earlier design.
 
 Found by a model that wrote none of the code. With a user's kernel of 9 s and no fault, 11 of 70 accepted jobs failed on seven workers of 10 slots.
 

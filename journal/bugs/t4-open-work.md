@@ -1,6 +1,6 @@
 # T4: the open work may take three owners 10.5 s instead of 8.5
 
-State: open
+State: its limit is [dropped](#with-counters)
 
 Found in the commit history by a model that wrote none of the code. `TestOpenWorkIsBoundedAndEveryOwnerKeepsItsReserve` checks 8.5 s again, as an expected failure. The seven reserves alone take 7 s.
 

@@ -1,6 +1,6 @@
 # Z1: one device's backlog of long jobs gets its owner's other devices refused
 
-State: open
+State: fixed, by [counters](#with-counters)
 
 A lead from a model that wrote none of the code, reproduced by the developer. On seven workers, one device had a backlog, and a second submitted one job at a time. There was one run of each case, and no job failed.
 
