@@ -14,7 +14,7 @@ The liars' jobs filled that bound for their 25 s, and an owner's exception for s
 | Every owner keeps its share of the bound | 315 | 9 | 1 | 6 | `TestColdSharedCoresFailNoLongJob` has a failed job, since real shared cores then get more work. |
 | **Only an owner whose own jobs are timely does** | 326 | 5,427 | 3,539 | 169 | Chosen, in rules version 49. None of the four has a second without a certificate. |
 
-**What remains.** The liars still hold the fleet at the bound's floor until their jobs expire, which halves its throughput, and an honest owner with one late job loses its share for 14 s.
+**What remains.** The liars still hold the fleet at the bound's floor until their jobs expire, which leaves a third to a half of its throughput, and an honest owner with one late job loses its share for 14 s.
 On 300 further seeds of each property, 11 scenarios each still have a refusal. The nine earlier cases that were examined all had the behavior `flood`; the four of work conservation among them were not traced.
 Only the fallback lets a job into the log without its input, so a smaller budget for those jobs would bound this.
 
