@@ -100,6 +100,8 @@ func (b *binder) raiseReplyPeak(now time.Duration, owner record.Owner, delay tim
 type workerRecord struct {
 	runCount                 uint32
 	reportedAt, avoidedUntil time.Duration
+	// isSilent is whether the worker has missed a reply, and has sent none since.
+	isSilent bool
 	// bytesInFlight counts the inputs of this relay that the worker has yet to confirm.
 	bytesInFlight uint64
 }
@@ -234,6 +236,9 @@ func (r *Relay) addRuns(j *job, count, lastLeniency int) bool {
 func (r *Relay) addRun(j *job, endpoint record.Endpoint, mayQueue bool) *run {
 	added := &run{Endpoint: endpoint, offeredAt: r.now, awaitsReply: true, mayQueue: mayQueue}
 	added.isDoubtful = !r.isOwn(added) && (r.delays.isDoubtful(endpoint.Worker.Owner) || r.Directory.isSuspect(endpoint.Worker.Owner))
+	if known := r.binder.findWorker(endpoint.Worker); known.isSilent {
+		known.avoidedUntil = r.now + avoidanceTimeout // One job at a time finds out whether it is back.
+	}
 	j.runs = append(j.runs, added)
 	return added
 }
@@ -258,7 +263,7 @@ func (r *Relay) handleReply(j *job, offered *run, reply *relayprotocol.PeerMessa
 		r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, offered.replyDelay)
 	}
 	known := r.binder.findWorker(offered.Worker)
-	known.runCount, known.reportedAt, known.avoidedUntil = reply.RunCount, r.now, 0
+	known.runCount, known.reportedAt, known.avoidedUntil, known.isSilent = reply.RunCount, r.now, 0, false
 	r.binder.waits[offered.Worker.Owner] = ownerWait{min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait), r.now}
 	switch {
 	case reply.Verdict.IsAcceptance():
@@ -313,12 +318,16 @@ func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage
 	}
 }
 
-// recordSilence stands in for the sample that a reply after the timeout does not give.
+// recordSilence stands in for the sample that a reply after the timeout does not give. A worker whose sibling has replied
+// meanwhile gives none: it has stopped, and the lost workers of three owners would otherwise raise the timeout to maxReplyPeak.
 func (r *Relay) recordSilence(j *job, offered *run) {
-	r.binder.findWorker(offered.Worker).avoidedUntil = r.now + avoidanceTimeout
+	known := r.binder.findWorker(offered.Worker)
+	known.avoidedUntil, known.isSilent = r.now+avoidanceTimeout, true
 	j.silentWorkers, j.silenceCount = append(j.silentWorkers, offered.Worker), j.silenceCount+1
 	j.longestSilence = max(j.longestSilence, r.now-offered.offeredAt)
-	r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, 2*(r.now-offered.offeredAt))
+	if r.binder.waits[offered.Worker.Owner].reportedAt <= offered.offeredAt {
+		r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, 2*(r.now-offered.offeredAt))
+	}
 }
 
 // failOffer removes a run that was refused or got no reply, unless the log has named it.
