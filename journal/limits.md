@@ -37,3 +37,65 @@ The window by itself, with 238 workers, seats of 3 cores and 9,000 jobs/s under 
 The first pair alone suggested a gain of half. The change only removes the collapse, which begins when the seats are slowest.
 
 **Wrong guess:** that BBR's pacing limits a pair of machines to 20 to 85 MB/s. On a seventh of real size, the attacked p99 was 323 and 370 ms with BBR, and 540 and 322 with CUBIC.
+
+## The rate
+
+1,000 workers under the attack, behind shared clients, on 49 or 56 machines with 8 to 14% steal on the seats and 13 to 26% on the workers. Each figure is one run.
+
+| Build | 25,000 jobs/s offered | 50,000 offered, in the 2nd to the 6th second |
+|---|---|---|
+| 392890d | About 25,000; honest p50 / p99 907 / 6,670 ms | |
+| With the changes above | 19,000; 692 / 3,128 | 12,600, and 6,000 later |
+| A burst's allowance also follows the fleet's size | | 13,500 |
+| Deliveries are also spaced further beyond an ack delay of 250 ms | | 16,400 |
+| A relay's watch of an open job also survives a refused lookup | 20,000; 693 / 3,020 | 14,800, and 10,000 later |
+
+With the last change, the liars' devices had no outcome later than 30 s, against 2,841 before. Their relays had given jobs up after three refused lookups, and each device then asked all seats at a tenth of the usual budget.
+419 of their jobs had not ended when that run was stopped.
+
+**50,000 jobs/s are missed, and the relays cost a fifth of the rate of 392890d.** What stands in the way:
+
+| Phase at 25,000 offered, ms | Typical | Slowest 1% |
+|---|---:|---:|
+| Device to relay, and the wait for the relay's window | 130 | 1,463 |
+| Runs, and votes to the relay | 7 | 17 |
+| Ordering | 350 | 1,855 |
+| Proof and delivery | 199 | 205 |
+
+A seat's machine computes for 44% of the time, spends 22% in the kernel, loses 9% and idles for 23%. That is 265 µs a job, and 8 cores allow 160 at 50,000 jobs/s.
+Each of 1,000 workers has only 20 jobs a second, so nothing is batched: a job brings three signed votes, a signed request and about two deliveries. Signatures are 28 to 43% of a seat's CPU time.
+At 392890d a seat signed all of its owner's votes at once. A few vote signers and relays for each owner would restore that, at the price of a hop.
+Far beyond that rate, requests still expire and are sent again, and a quarter of the jobs change their carrier.
+
+## The harder conditions
+
+On the [whole port's machines](whole-port.md#the-release), with 10% steal on the workers and 3% on the seats. The mean was 4,800 jobs/s for 50 s, so that the bursts are the port's 12,000: five owners' slots carry 14,600.
+**The honest p99 of 678 ms misses 500.** The three near owners with a tenth of the jobs had 490 to 547, the busiest 693, and the distant one 1,042. Five consecutive seconds had 1.5 to 2.9 s. There were 733 honest refusals.
+
+| Phase, ms | Typical | Slowest 1% |
+|---|---:|---:|
+| Waits in the SDK, and retries | 1 | 340 |
+| Device to relay, and offers | 33 | 203 |
+| The input's two hops | 37 | **535** |
+| Votes, endorsements or ordering, and delivery | 65 | 217 |
+
+Most of the tail is a large input on a long path: six of seven devices were at another site than their relay, which a real port would avoid.
+
+## A power loss
+
+The busiest owner's seat and a tenth of the workers were cut off, lost their unsynced writes, and returned after several seconds. There were no liars, since they would make three faults. No job failed, and no promise was broken.
+
+| Load: 12,000 jobs/s on sites | The p99 of a second before | The worst second | Refusals |
+|---|---:|---:|---:|
+| Small inputs, 56 machines, 20% steal | 400 | 1,433 | 425 |
+| Real size, the whole port, 12% steal | 500 | 3,724 | 4,515 |
+
+**Both miss 1 s.** In the second, 43% of the slowest 1% waited 2 s for offers, at the relays whose partners were lost at every rival. Those relays had no seat to tell them. Each silence doubled the reply timeout, as if cores were short, and
+every open job tried a worker whose avoidance had just expired. Now a silence raises nothing if another worker of that owner has replied meanwhile, and one job at a time tries a silent worker.
+In the relay's model, with three of each rival's four workers lost, the p99 over eight seeds fell from 0.8 to 11 s, with up to 83% of the jobs refused, to 64 to 257 ms and none. It has not run at full size.
+
+**Wrong guess:** that the lost relays' devices had all moved to the same few siblings. The jobs were spread evenly.
+
+## Real kernels
+
+35 workers had 8 slots on 8 cores each, with 6 to 10% steal. Under the attack the 200 honest cores certified 200 jobs/s. Three runs of 1.13 times their cost allow 236.

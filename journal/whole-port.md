@@ -120,3 +120,47 @@ The first and the third save 3 ms where links are half idle. The first doubles t
 ## The release
 
 **Questions:** on one set of machines, how do 392890d, this build and the floor compare, with and without the attack? And do [the harder conditions](limits.md) hold with inputs of real size?
+
+**The tail is half to two thirds of the floor's in two attacked runs of three, and 8 to 25 times below that of 392890d.** [The manual](../docs/performance.md#the-whole-port) has the figures, of a build at 10e627a3 with the overload fixes for long jobs.
+The order was: attacked, this build, 392890d and the floor; the same three without faults; attacked, this build, the floor and this build. Steal fell throughout, so the first floor met quieter machines than the first run.
+These machines had twice the steal of the second run's, and the floor's attacked p99 was about twice as long. Every run was checked against the promises, and none broke one.
+
+| Target | Result | |
+|---|---|---|
+| p50 without faults: twice the floor's | 1.9 times | Met |
+| p50 attacked: twice the floor's | 1.6, 1.8 and 1.4 times | Met |
+| p99 without faults: below the floor's, with no refusal | 0.83 times, with 116 refusals | Missed for the refusals |
+| p99 attacked: below the floor's | 1.14, 0.65 and 0.51 times | Met in two runs of three |
+| The same on quiet machines: 300 ms | 979, 559 and 435 | Missed. Their jobs still meet paused workers and seats |
+
+The quiet machines' figures are from the 6% of jobs that were traced, by the steal of each device's machine during the trace.
+
+### Where the time goes at the release
+
+The third attacked run.
+
+| Phase, ms | Typical | Slowest 1% | Half of the machines; 90%; the last |
+|---|---:|---:|---|
+| Hashing, and waits in the SDK | 1.1 | 77 | 11; 125; 1,151 |
+| Device to relay | 6.2 | 27 | 37; 73; 150 |
+| Until the last hedge | 0 | 5 | 113; 292; 387 |
+| Offers | 15.8 | 66 | 56; 105; 560 |
+| Input to the first worker | 7.4 | **152** | 154; 354; 970 |
+| Input to the last voter | 26.7 | **141** | 160; 258; 820 |
+| Slot, and run beyond its cost | 1.0 | 1 | 5; 23; 78 |
+| Vote to the relay, and held there | 5.1 | 20 | 29; 79; 240 |
+| Endorsements, or the vote's ordering | **52.8** | **148** | 169; 264; 745 |
+| Proof, delivery and verification | 11.5 | 43 | 82; 117; 168 |
+| All | 128 | 680 | 443; 745; 2,177 |
+
+| Machine time, % | Computing | Kernel, mostly sending | Disk | Stolen | Idle |
+|---|---:|---:|---:|---:|---:|
+| 240 workers, with their devices | 11 | 23 | 0 | 15 | 52 |
+| 7 seats | 24 | 24 | 2 | 8 | 42 |
+
+**Why the last were last.** 60% lost the most in moving their input, and 92% met a machine with over 15% steal, against 70% of all jobs. In the first run, two thirds waited in the SDK of a few busy devices, whose machines lost up to 70%.
+The first second had twice the others' p99, as it has without faults. That was not traced.
+
+**What stands in the way** is as after the second run, and one thing more. Under the attack only 57% of the long jobs got their direct certificate before the log decided, against 92% without faults.
+One further run with `direct_certificates = "always"` had 74%, a p50 / p99 of 114 / 411, and 23 refusals. A seat with 28 to 39% steal is near the 70% at which it ignores optional queries, so that rule may be the cause.
+One run on machines that were getting quieter does not show it, and the rule protects saturated seats, so it stays.
