@@ -94,6 +94,8 @@ The busiest owner's seat and a tenth of the workers were cut off, lost their uns
 every open job tried a worker whose avoidance had just expired. Now a silence raises nothing if another worker of that owner has replied meanwhile, and one job at a time tries a silent worker.
 In the relay's model, with three of each rival's four workers lost, the p99 over eight seeds fell from 0.8 to 11 s, with up to 83% of the jobs refused, to 64 to 257 ms and none. It has not run at full size.
 
+**Question:** does that change shorten the worst second on real machines too? The stand-in with small inputs can answer that.
+
 **Wrong guess:** that the lost relays' devices had all moved to the same few siblings. The jobs were spread evenly.
 
 ## Real kernels
