@@ -95,6 +95,8 @@ every open job tried a worker whose avoidance had just expired. Now a silence ra
 In the relay's model, with three of each rival's four workers lost, the p99 over eight seeds fell from 0.8 to 11 s, with up to 83% of the jobs refused, to 64 to 257 ms and none. It has not run at full size.
 
 **Question:** does that change shorten the worst second on real machines too? The stand-in with small inputs can answer that.
+**It did not show there.** On 56 quiet machines without sites, the worst second was 725 and 559 ms with the change, and 684 between those runs without it. The lost workers were then scattered over the indexes of four owners, and offers were no part of the tail.
+A seat reached 1,078 MiB.
 
 **Wrong guess:** that the lost relays' devices had all moved to the same few siblings. The jobs were spread evenly.
 
