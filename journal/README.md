@@ -114,6 +114,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [separate-machines](separate-machines.md) | Power loss, partitions and speed with a machine for each seat. |
 | [promise-check](promise-check.md) | The independent check of the promises. |
 | [relay-promise-check](relay-promise-check.md) | The same check of the relay path, and of the tests that it changed. |
+| [release-promise-check](release-promise-check.md) | The same check of direct certificates, the gateway and the feed, with power losses. |
 | [changed-tests](changed-tests.md) | Whether eight changes left the tests as strict as before. |
 | [whole-path-simulator](whole-path-simulator.md) | Devices, relays and workers in the simulator, and the bugs that it found. |
 | [relay-review](relay-review.md) | What a review of the votes that workers sign, and of relays, found. |

@@ -404,6 +404,7 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | N57-1 | [An input was lost if its relay crashed while its own run outlived the job](n57-1-relay-crashes-after-the-outcome.md) | fixed |
 | PC1 | [A gateway's crash reordered a device's files and messages](pc1-gateway-crash-reorders-jobs.md) | fixed |
 | PC2 | [A device stalled for minutes after its relay died before an ack](pc2-ended-task-cuts-an-upload.md) | fixed |
+| PC4 | [Abandoned offers got every other owner's long job refused](pc4-abandoned-offers-refuse-long-jobs.md) | fixed |
 | O2 | [A second staged upgrade made all seats exit](o2-second-staged-upgrade.md) | fixed |
 | O3 | [A moved seat bound its old address](o3-moved-seat-binds-old-address.md) | fixed |
 | O4 | [A key rotation dropped honest votes, and open jobs failed](o4-rotation-drops-votes.md) | fixed |
