@@ -91,7 +91,7 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 
 ## Since 014582f4
 
-A model that wrote none of the code read every changed or deleted test. It also judged three earlier changes that had had no second reader. Two are the rows of `submit.txtar` and `fallback` above.
+A model that wrote none of the code read every changed test up to 696cdd06. None was deleted. It also judged three earlier changes that had had no second reader. Two are the rows of `submit.txtar` and `fallback` above.
 The third made `TestRelayedLongJobsFailNoJob/one_slot` an expected failure, which was **weaker**: any violation satisfied it, even one of safety. It is an assertion again, with its seed and load unchanged.
 
 | Test | Verdict |
@@ -99,6 +99,10 @@ The third made `TestRelayedLongJobsFailNoJob/one_slot` an expected failure, whic
 | `TestHedgesStayWithinTheirBudget` | **Weaker for one seed, and kept.** The limit of 250 hedges now applies to the mean of eight seeds. Its author measured 176 to 289 on 24 seeds. |
 | `TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed` | As strict for the documented behavior. It accepts several gaps instead of one, but now requires each to start where the last ended. |
 | Five tests of unlinked authors in `consensus/link_test.go` | The same assertions for a narrower case: the authors now flood, since restricted ones are linked on purpose. Two new tests cover those. |
+| `TestLiveUpgradeOfThePreviousRelease`, which is new | **A narrower promise.** Since rules 47, a seat of 392890d that misses the switch never starts its staged binary. The test now starts it by hand, as [the upgrade's steps](../docs/upgrades.md) say. |
+| The cluster tests' `testTimeout` | **Looser below four cores, and kept:** 6 minutes on two and 4 on three, instead of 2. It only ends a hang. |
+| The transport's leak check | As strict for the product. It ignores one bounded sleep of `net/http`. |
+| The simulator's pulls | The model follows the product's new delay and order. No assertion changed. |
 | The tests of `gctuning` | Moved, with the new constants. As strict. |
 | The scheduler's tests of snapshot parts, restores and constants, and its fuzzer | Stricter: they also compare the cached parts. |
 | `TestRelayedLongJobsFailNoJob/longest` | Stricter: an expected failure became an assertion. |
