@@ -90,3 +90,12 @@ The whole cases with rules version 50, on seeds that no tuning had seen, with th
 - **Silent liars** leave no choice but the slow seat, and the log then has only its capacity. That case was not measured at this rate.
 - **Changes of carrier** send 17 to 20% of the jobs to a second seat in an overload, in two runs on 8 cores. A rival carrier loses its regular challenge about every other time by chance.
   Leaving open jobs at their old carrier would save most of that, which is an estimated 4% of the CPU time. It was not built.
+
+## Floods
+
+On 8 saturated cores, one run of `flood.constant` had suggested a loss. On 16 quiet cores, b2ec41b4 and f472bf82, which differ in more than this change, had these honest p99s in ms, and no violation:
+
+| Scenario | Before | After |
+|---|---|---|
+| `flood.constant` | 418, 154, 125 | 189, 174, 168 |
+| `mix-flood.constant` | 1,102 with 23 refusals, 658, 708 | 587, 581, 571 |
