@@ -23,25 +23,19 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	return &pacedFile{File: file}, nil
+	return pacedFile{file}, nil
 }
 
-type pacedFile struct {
-	vfs.File
-	hasUnsyncedPiece bool
-}
+type pacedFile struct{ vfs.File }
 
-func (f *pacedFile) Write(data []byte) (writtenBytes int, err error) {
+func (f pacedFile) Write(data []byte) (writtenBytes int, err error) {
 	for piece := range slices.Chunk(data, pacedWriteBytes) {
-		if f.hasUnsyncedPiece {
-			if err := f.SyncData(); err != nil {
-				return writtenBytes, err
-			}
+		count, err := f.File.Write(piece)
+		if writtenBytes += count; err == nil && writtenBytes < len(data) {
+			err = f.SyncData()
 			time.Sleep(rand.N(maxWritePause))
 		}
-		f.hasUnsyncedPiece = true
-		count, err := f.File.Write(piece)
-		if writtenBytes += count; err != nil {
+		if err != nil {
 			return writtenBytes, err
 		}
 	}

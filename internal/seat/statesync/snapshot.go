@@ -16,7 +16,6 @@ package statesync
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -126,10 +125,7 @@ func (s *Store) SaveGradually(snapshot *Snapshot) error {
 }
 
 func (s *Store) saveThrough(fileSystem vfs.FS, snapshot *Snapshot) error {
-	// The body ends the file, so it needs no copy: its length replaces that of an empty one.
-	start := codec.Append(nil, &Snapshot{Entry: snapshot.Entry})
-	binary.BigEndian.PutUint32(start[len(start)-4:], uint32(len(snapshot.Body)))
-	return durable.ReplaceFile(fileSystem, s.getPath(), io.MultiReader(bytes.NewReader(start), bytes.NewReader(snapshot.Body)))
+	return durable.ReplaceFile(fileSystem, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
 }
 
 // readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
