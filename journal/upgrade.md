@@ -75,7 +75,7 @@ With unpatched binaries:
 The tests opened that release's files, and upgraded this build to a patched copy of itself. Nothing had run the release's own seats, workers and SDK against
 this build, although the votes, the certificates and the job's path have all changed since.
 
-**Method.** `TestLiveUpgradeOfThePreviousRelease` builds 392890d from the repository's history, and is skipped in a checkout that lacks it. That binary founds a
+**Method.** `TestLiveUpgradeOfThePreviousRelease` builds 392890d from the repository's history, and fails in a checkout that lacks it. That binary founds a
 consortium of seven separate owners and writes all configuration files. One load program is built with both SDKs. It is killed with its open jobs, and the new one takes over
 its directory: before the upgrade on most devices, and after it on one. The owners then follow the changelog. The second case adds an earlier amendment, a pinned kernel, kept inputs,
 a seat that dies just before the drain, a seat that has not staged, and an acked job that gets its input only in the new epoch.

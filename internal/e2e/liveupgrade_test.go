@@ -32,7 +32,7 @@ type build struct{ commandPath, loadPath string }
 // buildPreviousRelease returns that build and this one.
 func buildPreviousRelease(t *testing.T) (previous, current build) {
 	if runBinary(t.Context(), ".", "git", "cat-file", "-e", string(released.Third)).exitCode != 0 {
-		t.Skipf("the checkout lacks the commit %s", released.Third)
+		t.Fatalf("the checkout lacks the commit %s; run `git fetch --unshallow`, or use a full clone", released.Third)
 	}
 	directory := t.TempDir()
 	runBinary(t.Context(), "../..", "bash", "-ec", `go build -o "$1/load" ./internal/e2e/testdata/upgradeload
