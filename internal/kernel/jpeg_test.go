@@ -55,7 +55,7 @@ func TestOutputIsIndependentOfToolchain(t *testing.T) {
 	output, err := kernel.Builtin{}.Run(t.Context(), kernel.Job{Kernel: kernel.DamageCheck, Version: 1, CostMs: 50, Input: input})
 	require.NoError(t, err)
 	t.Logf("%s, input %d bytes: %s", runtime.Version(), len(input), output)
-	require.JSONEq(t, `{"error":"JPEG image is corrupt or uses an unsupported encoding","code":"invalid_input","revision":4}`, string(output))
+	require.JSONEq(t, `{"error":"JPEG image is corrupt or uses an unsupported encoding","code":"invalid_input","revision":5}`, string(output))
 }
 
 func TestCameraAndPrintJPEGsAreRead(t *testing.T) {

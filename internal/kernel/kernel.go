@@ -27,7 +27,7 @@ const Version = 1
 
 // Revision names their implementation, and is the last key of every output. It changes only
 // together with the rules version. A seat refuses a worker with another Revision.
-const Revision = 4
+const Revision = 5
 
 // Limits of a job.
 const (
