@@ -104,7 +104,7 @@ func TestOpenJobsOfThePreviousReleaseEnd(t *testing.T) {
 	if *recordRelease != "" {
 		writeUpgradeSnapshot(t, newCluster(t, 14, 4))
 	}
-	for _, release := range []string{"06d8b20", "392890d"} {
+	for _, release := range []string{"06d8b20", "392890d", "adaefac2"} {
 		t.Run(release, func(t *testing.T) { requireOpenJobsEnd(t, fmt.Sprintf(upgradeSnapshotFormat, release)) })
 	}
 }
