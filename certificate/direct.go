@@ -10,20 +10,6 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// VerifyTriple checks the commitments and signatures of triple under the keys of epoch.
-func (v *Verifier) VerifyTriple(epoch uint32, triple *record.Triple) error {
-	m, err := v.findEpoch(epoch)
-	if err != nil {
-		return err
-	}
-	outcome := &record.Outcome{RequestDigest: triple.RequestDigest, Output: triple.Output}
-	var votes [record.VoteQuorum]record.SignedVote
-	for index := range votes {
-		votes[index] = triple.Votes[index].NewSignedVote(triple.Output)
-	}
-	return v.verifyWorkerVotes(m, votes[:], outcome)
-}
-
 // verifyEndorsements takes a direct certificate whose votes are verified.
 func (v *Verifier) verifyEndorsements(certificate *record.Certificate) error {
 	outcome, epoch, ack := certificate.Outcome.Record, certificate.GetEpoch(), &certificate.Outcome.Checkpoint.Checkpoint

@@ -65,7 +65,7 @@ func (id ConsortiumID) HashCommitment(commitment OutputCommitment) Digest {
 type WorkerVote struct {
 	RequestDigest Digest
 	Worker        WorkerID
-	// AcceptanceNonce is zero unless the worker has bound its vote to one acceptance of the task.
+	// AcceptanceNonce is zero, except in a vote of rules version 50, where it could name one acceptance of the task.
 	AcceptanceNonce Nonce
 	// KernelRevision keeps a vote from before an upgrade from counting against the outputs of later kernels.
 	KernelRevision uint16

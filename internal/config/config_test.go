@@ -136,7 +136,6 @@ func TestWorker(t *testing.T) {
 	for expected, text := range map[string]string{
 		"node.toml:5: advertised_address: worker address 192.0.2.1:7100 is outside": strings.Replace(workerText, "127.0.0.1", "192.0.2.1", 1),
 		"node.toml:6: input_memory_mib: 1048576 bytes cannot hold":                  workerText + "input_memory_mib = 1",
-		"node.toml:6: direct_certificates: value is":                                workerText + `direct_certificates = "yes"`,
 		"node.toml:6: slots: ": workerText + "slots = -1",
 	} {
 		_, err := config.LoadWorker(writeText(t, directory, text))

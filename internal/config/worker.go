@@ -23,13 +23,6 @@ const (
 	maxSlots              = math.MaxUint16
 )
 
-// The values of direct_certificates.
-const (
-	DirectNever    = "never"
-	DirectAdaptive = "adaptive"
-	DirectAlways   = "always"
-)
-
 // WorkerFile is the content of a worker's configuration file.
 type WorkerFile struct {
 	Manifest           string   `toml:"manifest"`
@@ -50,6 +43,7 @@ type WorkerFile struct {
 	KernelIdleMemoryMiB      uint32 `toml:"kernel_idle_memory_mib,omitempty"`
 	InstalledKernelDirectory string `toml:"installed_kernel_directory,omitempty"`
 
+	// DirectCertificates has no effect. A file that sets it stays valid, since the upgrade restarts workers with their files.
 	DirectCertificates string `toml:"direct_certificates,omitempty"`
 
 	KeptInputs KeptInputs `toml:"kept_inputs,omitzero"`
@@ -75,8 +69,6 @@ type Worker struct {
 	Kernels        KernelHost
 	Log            Log
 	Tracing        Tracing
-	// DirectCertificates says which jobs the worker makes direct as their relay.
-	DirectCertificates string
 	// EpochDirectories may each hold epoch proofs. The worker stores them in the first that it can write to.
 	EpochDirectories []string
 
@@ -136,23 +128,22 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		return nil, err
 	}
 	worker := &Worker{
-		Manifest:           m,
-		Owner:              owner,
-		Name:               file.Name,
-		Key:                d.loadKey("key_file", file.KeyFile),
-		AdvertisedAddress:  file.AdvertisedAddress,
-		ListenAddress:      cmp.Or(file.ListenAddress, file.AdvertisedAddress),
-		SeatAddress:        cmp.Or(file.SeatAddress, m.Owners[owner].SeatAddress),
-		Slots:              cmp.Or(int(file.Slots), runtime.GOMAXPROCS(0)),
-		InputMemoryBytes:   int64(cmp.Or(file.InputMemoryMiB, defaultInputMemoryMiB)) << 20,
-		KeptInputs:         file.KeptInputs.load(d),
-		MetricsAddress:     file.MetricsAddress,
-		Kernels:            d.resolveKernelHost(&file),
-		Log:                file.Log,
-		Tracing:            file.Tracing,
-		EpochDirectories:   epochDirectories,
-		DirectCertificates: cmp.Or(file.DirectCertificates, DirectAdaptive),
-		followsSeat:        file.SeatAddress == "",
+		Manifest:          m,
+		Owner:             owner,
+		Name:              file.Name,
+		Key:               d.loadKey("key_file", file.KeyFile),
+		AdvertisedAddress: file.AdvertisedAddress,
+		ListenAddress:     cmp.Or(file.ListenAddress, file.AdvertisedAddress),
+		SeatAddress:       cmp.Or(file.SeatAddress, m.Owners[owner].SeatAddress),
+		Slots:             cmp.Or(int(file.Slots), runtime.GOMAXPROCS(0)),
+		InputMemoryBytes:  int64(cmp.Or(file.InputMemoryMiB, defaultInputMemoryMiB)) << 20,
+		KeptInputs:        file.KeptInputs.load(d),
+		MetricsAddress:    file.MetricsAddress,
+		Kernels:           d.resolveKernelHost(&file),
+		Log:               file.Log,
+		Tracing:           file.Tracing,
+		EpochDirectories:  epochDirectories,
+		followsSeat:       file.SeatAddress == "",
 	}
 	d.checkKey("name", record.ValidateName(file.Name))
 	if file.AdvertisedAddress == "" {
@@ -161,9 +152,6 @@ func (l Loader) LoadWorker(path string) (*Worker, error) {
 		d.checkKey("listen_address", ValidateAddress(worker.ListenAddress))
 	}
 	d.checkKey("seat_address", ValidateAddress(worker.SeatAddress))
-	if value := worker.DirectCertificates; value != DirectNever && value != DirectAdaptive && value != DirectAlways {
-		d.checkKey("direct_certificates", fmt.Errorf("value is %q, expected %q, %q or %q", value, DirectNever, DirectAdaptive, DirectAlways))
-	}
 	d.checkKey("slots", requireAtMost(file.Slots, maxSlots))
 	d.checkKey("input_memory_mib", requireAtMost(file.InputMemoryMiB, maxInputMemoryMiB))
 	d.checkKey("input_memory_mib", worker.validateInputMemory())

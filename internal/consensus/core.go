@@ -65,7 +65,6 @@ type Core struct {
 	pause             pause
 	hasPayload        bool
 	hasOpenJobs       bool
-	needsAllAuthors   bool
 	unpacedUntilRound uint64
 	// reproposals holds the payloads of own blocks that were collected undelivered.
 	reproposals [][]byte
@@ -226,9 +225,6 @@ func (c *Core) NotifyPayload() { c.hasPayload = true }
 
 // SetJobsOpen selects the faster heartbeat.
 func (c *Core) SetJobsOpen(open bool) { c.hasOpenJobs = open }
-
-// SetNeedsAllAuthors makes the seat link flooding authors and equivocators too. Their rates stay limited.
-func (c *Core) SetNeedsAllAuthors(isNeeded bool) { c.needsAllAuthors = isNeeded }
 
 // SetMinRoundDuration replaces Config.MinRoundDuration, within its range.
 func (c *Core) SetMinRoundDuration(duration time.Duration) {

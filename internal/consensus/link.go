@@ -9,9 +9,6 @@ import (
 
 // getUnlinkedAuthors returns the peers whose new blocks are linked only if a quorum needs them.
 func (c *Core) getUnlinkedAuthors(round uint64) (unlinked seatSet) {
-	if c.needsAllAuthors {
-		return 0
-	}
 	for author := range (allSeats &^ newSeatSet(c.config.Owner)).all() {
 		if c.reputation.isEquivocator(author, round) || c.peers[author].isThrottled(c.now.Monotonic) {
 			unlinked.add(author)

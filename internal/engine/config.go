@@ -50,8 +50,6 @@ type Config struct {
 	Application Application
 	// MarkRecovering distrusts the WAL even if it is whole, as after a restore from a backup.
 	MarkRecovering bool
-	// ReportRecovering, unless nil, is called whenever the WAL has or gets the recovering mark, before that can be cleared. Its error stops the engine.
-	ReportRecovering func() error
 	// IsFirstStart is consensus.Config.IsFirstStart.
 	IsFirstStart bool
 	// MinRoundDuration is consensus.Config.MinRoundDuration. Zero selects the default.

@@ -60,9 +60,9 @@ type Engine struct {
 	started, stopped chan struct{}
 
 	// The application's calls set these without the lock, and then notify their goroutine.
-	payloadReady, jobsOpen, needsAllAuthors, paused, snapshotNeeded atomic.Bool
-	baseRound, pruneRound                                           atomic.Uint64
-	stepSignal, pruneSignal                                         signal
+	payloadReady, jobsOpen, paused, snapshotNeeded atomic.Bool
+	baseRound, pruneRound                          atomic.Uint64
+	stepSignal, pruneSignal                        signal
 
 	appliedIndex, droppedMessages, invalidMessages atomic.Uint64
 	// replayedIndex is that of the last commit that the WAL yielded at the start.
@@ -111,10 +111,7 @@ func New(config Config) (*Engine, error) {
 		e.timer.Close()
 		return e.wal.Close()
 	})
-	if e.core, err = consensus.New(e.buildCoreConfig()); err == nil && e.wal.IsRecovering() {
-		err = e.reportRecovering()
-	}
-	if err != nil {
+	if e.core, err = consensus.New(e.buildCoreConfig()); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	e.registerHandlers()
@@ -214,9 +211,6 @@ func (e *Engine) SetJobsOpen(open bool) {
 		e.stepSignal.notify()
 	}
 }
-
-// SetNeedsAllAuthors is consensus.Core.SetNeedsAllAuthors, from the next step on. It never blocks.
-func (e *Engine) SetNeedsAllAuthors(isNeeded bool) { e.needsAllAuthors.Store(isNeeded) }
 
 // SetPaused is consensus.Core.SetPaused. It never blocks.
 func (e *Engine) SetPaused(paused bool) {

@@ -54,7 +54,6 @@ func (e *Engine) advanceLocked(now consensus.Time) {
 		e.core.NotifyPayload()
 	}
 	e.core.SetJobsOpen(e.jobsOpen.Load())
-	e.core.SetNeedsAllAuthors(e.needsAllAuthors.Load())
 	e.core.SetPaused(e.paused.Load())
 	e.core.SetDiskLow(e.diskSpace.isLow.Load())
 	e.core.SetBaseRound(e.baseRound.Load())

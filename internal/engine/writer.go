@@ -21,11 +21,6 @@ func (e *Engine) runWriter(ctx context.Context) error {
 		synced := false
 		for index := range batch {
 			output := &batch[index]
-			if output.SetRecovering {
-				if err := e.reportRecovering(); err != nil {
-					return err
-				}
-			}
 			if output.Sync && !synced {
 				if err := e.wal.Sync(); err != nil {
 					return err
@@ -39,14 +34,6 @@ func (e *Engine) runWriter(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// reportRecovering precedes the messages that ask for a fence, and so the end of the mark.
-func (e *Engine) reportRecovering() error {
-	if e.config.ReportRecovering == nil {
-		return nil
-	}
-	return e.config.ReportRecovering()
 }
 
 func (e *Engine) releaseOutput(output *consensus.Output) {

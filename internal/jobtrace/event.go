@@ -52,7 +52,7 @@ const (
 	VoteSubmitted
 	// Decided is the application of the log's outcome, and has its record.Status.
 	Decided
-	// Delivered is the transmission of the outcome's proof to the device, and has the number of endorsements of a direct certificate.
+	// Delivered is the transmission of the outcome's proof to the device.
 	Delivered
 	// TaskEnded is the end of a worker's part.
 	TaskEnded

@@ -2,9 +2,9 @@
 //
 // An empty byte string is the empty payload. Any other has this layout:
 //
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------+--------------+
-//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | approvals | revocations | closes | attestations |
-//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------+--------------+
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------------+
+//	| version | enrollments | statuses | votes | declines | input reports | submissions | relay batches | evidence | approvals | revocations | attestations |
+//	+---------+-------------+----------+-------+----------+---------------+-------------+---------------+----------+-----------+-------------+--------------+
 //
 // Every check in this package depends on the payload, its author and the manifest alone, never on
 // the log's state, so it may run on any goroutine ahead of the commit.
@@ -17,7 +17,7 @@ import (
 )
 
 // version is the first byte of a payload.
-const version = 8
+const version = 9
 
 // Limits on the entries of one payload.
 const (
@@ -53,8 +53,6 @@ type Submission struct {
 	Proposal  placement.Proposal
 	// IsAhead, which only a RelayBatch encodes, is whether another relay may still be sending an earlier request of the device.
 	IsAhead bool
-	// Nonces is empty, or has the acceptance nonce of each proposed replica, and then asks for a direct job.
-	Nonces []record.Nonce
 }
 
 // Code lists the fields.
@@ -62,7 +60,6 @@ func (s *Submission) Code(c *codec.Codec) {
 	s.SignedRequest.Code(c)
 	s.DeviceKey.Code(c)
 	s.Proposal.Code(c)
-	codec.List(c, "nonces", &s.Nonces, record.VoteQuorum, (*record.Nonce).Code)
 }
 
 // Decline says that one of the author's workers will not run a job that it was assigned.
@@ -190,7 +187,6 @@ type Payload struct {
 	ApprovalChanges []ApprovalChange
 	// Revocations are any owner's.
 	Revocations []SignedRevocation
-	Closes      []Close
 	// Attestations are no entries: the scheduler ignores them, and they alone make no payload.
 	Attestations []Attestation
 }
@@ -208,7 +204,6 @@ func (p *Payload) Code(c *codec.Codec) {
 	codec.List(c, "evidence", &p.Evidence, MaxEvidence, (*record.Evidence).Code)
 	codec.List(c, "approval changes", &p.ApprovalChanges, MaxApprovalChanges, (*ApprovalChange).Code)
 	codec.List(c, "revocations", &p.Revocations, MaxRevocations, (*SignedRevocation).Code)
-	codec.List(c, "closes", &p.Closes, MaxCloses, (*Close).Code)
 	codec.List(c, "attestations", &p.Attestations, MaxAttestations, (*Attestation).Code)
 }
 
@@ -239,7 +234,7 @@ func (p *Payload) CountSubmissions() int {
 
 // IsEmpty reports whether the payload has no entry.
 func (p *Payload) IsEmpty() bool {
-	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence)+len(p.ApprovalChanges)+len(p.Revocations)+len(p.Closes) == 0
+	return len(p.Votes)+len(p.Enrollments)+len(p.WorkerStatuses)+len(p.Declines)+len(p.InputReports)+len(p.Submissions)+len(p.RelayBatches)+len(p.Evidence)+len(p.ApprovalChanges)+len(p.Revocations) == 0
 }
 
 // Append appends the payload's encoding to buffer, which is nothing for an empty payload. It panics

@@ -49,12 +49,14 @@ func (b *RelayBatch) Code(c *codec.Codec) {
 	b.Signature.Code(c)
 }
 
-func (b *RelayBatch) codeSignedFields(c *codec.Codec) {
+func (b *RelayBatch) codeSignedFields(c *codec.Codec) { b.codeFields(c, (*Submission).Code) }
+
+func (b *RelayBatch) codeFields(c *codec.Codec, codeSubmission func(*Submission, *codec.Codec)) {
 	b.Relay.Code(c)
 	b.Key.Code(c)
 	c.Uint64(&b.ExpiryMs)
 	codec.List(c, "submissions", &b.Submissions, MaxBatchSubmissions, func(submission *Submission, c *codec.Codec) {
-		submission.Code(c)
+		codeSubmission(submission, c)
 		c.Bool(&submission.IsAhead)
 	})
 	if codec.List(c, "hedges", &b.Hedges, MaxBatchHedges, (*Hedge).Code); len(b.Submissions)+len(b.Hedges) == 0 {

@@ -19,8 +19,6 @@ type Vote struct {
 	record.Vote
 	// OutputDigest is zero, or else the plain SHA-256 of an output that the vote omits.
 	OutputDigest record.Digest
-	// AcceptanceNonce is zero unless this is the one vote of that acceptance.
-	AcceptanceNonce record.Nonce
 	// Key makes the signature check stateless. The scheduler compares it with the key of the assigned worker.
 	Key record.PublicKey
 	// Signature covers GetWorkerVote.
@@ -29,12 +27,7 @@ type Vote struct {
 
 // SignVote signs vote with its worker's key.
 func SignVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote) Vote {
-	return SignAcceptedVote(id, key, vote, record.Nonce{})
-}
-
-// SignAcceptedVote is SignVote for the acceptance with nonce.
-func SignAcceptedVote(id record.ConsortiumID, key ed25519.PrivateKey, vote record.Vote, nonce record.Nonce) Vote {
-	signed := Vote{Vote: vote, AcceptanceNonce: nonce, Key: record.GetPublicKey(key)}
+	signed := Vote{Vote: vote, Key: record.GetPublicKey(key)}
 	signed.Signature = id.Sign(key, new(signed.GetWorkerVote(id)))
 	return signed
 }
@@ -46,7 +39,7 @@ func (v *Vote) GetWorkerVote(id record.ConsortiumID) record.WorkerVote {
 
 // BuildWorkerVote is GetWorkerVote for a known commitment.
 func (v *Vote) BuildWorkerVote(commitment record.Digest) record.WorkerVote {
-	return record.WorkerVote{RequestDigest: v.RequestDigest, Worker: v.Worker, AcceptanceNonce: v.AcceptanceNonce, KernelRevision: kernel.Revision, Commitment: commitment}
+	return record.WorkerVote{RequestDigest: v.RequestDigest, Worker: v.Worker, KernelRevision: kernel.Revision, Commitment: commitment}
 }
 
 // computeCommitments hashes an output once for consecutive votes that share it.
@@ -99,7 +92,7 @@ func (v *Vote) Repeats(previous *Vote) bool {
 }
 
 // Code lists the fields of a vote that follows no other.
-func (v *Vote) Code(c *codec.Codec) { v.codeAfter(c, nil) }
+func (v *Vote) Code(c *codec.Codec) { v.codeAfter(c, nil, 0) }
 
 // voteForm says what precedes a vote's worker.
 type voteForm uint8
@@ -121,8 +114,8 @@ func (v *Vote) getForm(previous *Vote) voteForm {
 	return formOutput
 }
 
-// codeAfter leaves out the request digest and the output if they are those of previous.
-func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
+// codeAfter leaves out the request digest and the output if they are those of previous. nonceBytes is 0 except in a released layout.
+func (v *Vote) codeAfter(c *codec.Codec, previous *Vote, nonceBytes int) {
 	form := v.getForm(previous)
 	switch codec.Enum(c, "vote form", &form, formOutput, formDigest); {
 	case form == formOutput:
@@ -138,17 +131,19 @@ func (v *Vote) codeAfter(c *codec.Codec, previous *Vote) {
 		c.Failf("a vote must omit its request digest and output exactly if they repeat, and has no output digest of zero")
 	}
 	v.Worker.Code(c)
-	v.AcceptanceNonce.Code(c)
+	c.Fixed(make([]byte, nonceBytes))
 	v.Key.Code(c)
 	v.Signature.Code(c)
 }
 
 // CodeVotes codes at most MaxVotes votes. Consecutive ones that match share their request digest and output.
-func CodeVotes(c *codec.Codec, votes *[]Vote) {
+func CodeVotes(c *codec.Codec, votes *[]Vote) { codeVotes(c, votes, 0) }
+
+func codeVotes(c *codec.Codec, votes *[]Vote, nonceBytes int) {
 	var previous *Vote
 	var outputBytes int
 	codec.List(c, "votes", votes, MaxVotes, func(vote *Vote, c *codec.Codec) {
-		vote.codeAfter(c, previous)
+		vote.codeAfter(c, previous, nonceBytes)
 		if previous, outputBytes = vote, outputBytes+len(vote.Output); outputBytes > maxVoteOutputBytes {
 			c.Failf("the votes' outputs exceed %d bytes", maxVoteOutputBytes)
 		}

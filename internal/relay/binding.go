@@ -291,7 +291,7 @@ func countOwners(workers []record.WorkerID) int {
 }
 
 func (r *Relay) acceptRun(j *job, offered *run, reply *relayprotocol.PeerMessage) {
-	offered.isAccepted, offered.isHeld, offered.nonce = true, reply.Verdict == relayprotocol.Held, reply.AcceptanceNonce
+	offered.isAccepted, offered.isHeld = true, reply.Verdict == relayprotocol.Held
 	offered.linkWait = min(time.Duration(reply.LinkWaitUs)*time.Microsecond, maxQueueWait)
 	if offered.mayQueue {
 		wait := min(time.Duration(reply.WaitMs)*time.Millisecond, 2*maxQueueWait)

@@ -71,7 +71,6 @@ func (r *Relay) startCarriage(j *job) {
 	if !j.IsAcked {
 		j.submission = &payload.Submission{
 			SignedRequest: j.SignedRequest, DeviceKey: j.DeviceKey, IsAhead: j.IsAhead, Proposal: placement.Proposal{RelayIndex: self.Worker.Index, Replicas: j.listWorkers()},
-			Nonces: r.listNonces(j),
 		}
 	}
 	j.isSent, j.expiresAt = true, r.now+batchLifetime

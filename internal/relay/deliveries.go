@@ -69,8 +69,6 @@ func buildDelivery(key record.PublicKey, messages []SendToSeat) *relayprotocol.D
 		switch {
 		case message.ProposalQuery != nil:
 			delivery.ProposalQueries = append(delivery.ProposalQueries, *message.ProposalQuery)
-		case message.EndorsementQuery != nil:
-			delivery.EndorsementQueries = append(delivery.EndorsementQueries, *message.EndorsementQuery)
 		case message.IsCanceled:
 			delivery.CanceledTags = append(delivery.CanceledTags, message.Tag)
 		case message.Watch != nil:

@@ -43,13 +43,12 @@ type SendToSeat struct {
 	Relay      record.WorkerID
 	ExpiryMs   uint64
 	// Tag is that of Submission, or of the subscription that IsCanceled ends.
-	Tag              uint32
-	IsCanceled       bool
-	Watch            *relayprotocol.Watch
-	Votes            []payload.Vote
-	Observations     relayprotocol.Observations
-	ProposalQuery    *relayprotocol.ProposalQuery
-	EndorsementQuery *relayprotocol.EndorsementQuery
+	Tag           uint32
+	IsCanceled    bool
+	Watch         *relayprotocol.Watch
+	Votes         []payload.Vote
+	Observations  relayprotocol.Observations
+	ProposalQuery *relayprotocol.ProposalQuery
 }
 
 // Feed sends the job's input to Replica as it arrives, until a relayprotocol.PeerRelease to that worker. The caller passes the result to Relay.HandleTransfer.

@@ -76,7 +76,6 @@ func (r *Relay) handleVote(j *job, voter *run, vote *payload.Vote) {
 		r.hedger.voteLag.addSample(duration - j.runDuration)
 	}
 	r.measureRun(j, voter, 0)
-	r.checkNonce(j, voter, vote)
 	voter.hasVoted = true
 	if r.queueVote(j, vote); j.countMatchingVotes() < len(j.votes) {
 		r.findForgers(j)

@@ -84,12 +84,11 @@ type Relay struct {
 
 	link      linkMeter
 	sendQueue sendQueue
-	certifier certifier
 	pauses    pauseMeter
 }
 
 // Stats counts a Relay's events.
-type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves, DirectCertificates uint64 }
+type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves uint64 }
 
 // job is a request from its arrival until endedJobRetention after its end.
 type job struct {
@@ -108,7 +107,6 @@ type job struct {
 	binding
 	voting
 	carriage
-	endorsing
 
 	wakeAt time.Duration
 	// heapIndex is the job's position in Relay.timers.
@@ -188,7 +186,6 @@ func (r *Relay) reviewJob(j *job) {
 			r.feedRuns(j)
 			r.reviewSendQueue(j)
 		}
-		r.queryEndorsements(j)
 		if j.ack != nil && j.expectsProof() != (j.proofDueAt != 0) {
 			r.awaitOutcome(j)
 		}
@@ -236,7 +233,6 @@ func (r *Relay) endJob(j *job) {
 	}
 	r.emit(EndTask{j.RequestDigest, j.isSent})
 	r.leaveBacklog(j)
-	r.stopEndorsing(j)
 	delete(r.byTag, j.getTag())
 	delete(r.bySubscriber, j.Subscriber)
 	j.hasEnded, j.expiresAt, j.votes, j.boundAt = true, r.now+endedJobRetention, nil, 0

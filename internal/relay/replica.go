@@ -44,7 +44,6 @@ type Replica struct {
 	slots        Slots
 	maxHeldCount int
 	credit       credit
-	nonces       nonceSource
 	byDigest     map[record.Digest]*replicaRun
 	// runs also holds those that have ended since the last HandleTick.
 	runs   []*replicaRun
@@ -73,8 +72,6 @@ type replicaRun struct {
 	holdsCredit, isHeld           bool
 	isPending                     bool
 	hasAskedForProof, awaitsProof bool
-	nonce                         record.Nonce
-	isNonceTaken                  bool
 }
 
 // NewReplica returns the Replica of the worker of relay, whose directory and log time it shares.
@@ -141,7 +138,6 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 		reply.Verdict, known.hasAskedForProof, known.awaitsProof = relayprotocol.Held, true, true
 	}
 	known.relay, known.expiresAt = sender, max(known.expiresAt, now+IdleOfferTimeout)
-	reply.AcceptanceNonce = known.nonce
 	p.emit(AcceptRun{Request: known.request, RequestDigest: known.requestDigest, Relay: sender, Replicas: offer.Replicas, MayStart: !known.isHeld})
 	if p.emit(SendToPeer{*sender, reply}); known.vote != nil {
 		p.sendVote(now, known)
@@ -208,7 +204,7 @@ func (p *Replica) acceptOffer(now time.Duration, offer *relayprotocol.PeerMessag
 }
 
 func (p *Replica) addRun(request *record.Request, requestDigest record.Digest) *replicaRun {
-	added := &replicaRun{request: request, requestDigest: requestDigest, nonce: p.nonces.createNonce()}
+	added := &replicaRun{request: request, requestDigest: requestDigest}
 	p.byDigest[requestDigest], p.runs = added, append(p.runs, added)
 	return added
 }

@@ -26,8 +26,7 @@ type run struct {
 	mayQueue, isHeld                   bool
 	replyDelay, reportedWait, linkWait time.Duration
 	// wait is the part of reportedWait for which the relay allows.
-	wait  time.Duration
-	nonce record.Nonce
+	wait time.Duration
 
 	// fedAt is when the input began to flow toward the worker, and routedAt when it took its present route.
 	fedAt, routedAt time.Duration

@@ -65,8 +65,7 @@ type PeerMessage struct {
 	RunCount, WaitMs uint32
 	HasInput         bool
 	// LinkWaitUs is how much later than on an idle link, and without pauses of the machine, a streamed input would arrive.
-	LinkWaitUs      uint32
-	AcceptanceNonce record.Nonce
+	LinkWaitUs uint32
 	// Vote belongs to PeerVote.
 	Vote *payload.Vote
 }
@@ -105,7 +104,6 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 		c.Uint32(&m.WaitMs)
 		c.Bool(&m.HasInput)
 		c.Uint32(&m.LinkWaitUs)
-		m.AcceptanceNonce.Code(c)
 	case PeerReceipt:
 		c.Bool(&m.HasInput)
 	case PeerVote:

@@ -15,7 +15,7 @@ import (
 
 // SeatProtocol is the ALPN name of a worker's connection to a seat of any owner. The worker proves its enrolled key.
 // It has the rules version in which the messages, or the entries of the log in them, last changed. Across later ones, workers upgrade in their own time.
-const SeatProtocol = "tallyport-carrier/46"
+const SeatProtocol = "tallyport-carrier/51"
 
 // Both sides of such a connection use these.
 const (
@@ -51,18 +51,15 @@ const (
 	KindRevokedWorkers
 	KindPlacementSettings
 	KindProposals
-	KindEndorsements
-	KindDelegations
 )
 
 // Delivery is what a relay gives a seat.
 type Delivery struct {
 	// Batch may be nil. Tags has one element for each of its submissions, under which the seat answers.
-	Batch              *payload.RelayBatch
-	Tags               []uint32
-	Watches            []Watch
-	Votes              []payload.Vote
-	EndorsementQueries []EndorsementQuery
+	Batch   *payload.RelayBatch
+	Tags    []uint32
+	Watches []Watch
+	Votes   []payload.Vote
 	// CanceledTags end subscriptions.
 	CanceledTags []uint32
 	// Observations and ProposalQueries go only to the own seat.
@@ -94,7 +91,6 @@ func (d *Delivery) Code(c *codec.Codec) {
 		c.Failf("delivery has %d votes, the limit is %d", len(d.Votes), MaxDeliveryItems)
 	}
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
-	codec.List(c, "endorsement queries", &d.EndorsementQueries, MaxDeliveryItems, (*EndorsementQuery).Code)
 	d.Observations.Code(c)
 	codec.List(c, "proposal queries", &d.ProposalQueries, MaxDeliveryItems, (*ProposalQuery).Code)
 }
@@ -154,10 +150,6 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 	switch kind {
 	case KindAnswers:
 		message = new(deviceprotocol.AnswerBatch)
-	case KindEndorsements:
-		message = new(Endorsements)
-	case KindDelegations:
-		message = new(Delegations)
 	case KindClock:
 		message = new(Clock)
 	case KindFleet:

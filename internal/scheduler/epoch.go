@@ -17,13 +17,13 @@ const departureRetryAfterMs = 5000
 // PrepareEpoch takes the manifest of an accepted amendment. From then on, no job of an owner that it replaces
 // is admitted. No snapshot holds that, so the caller repeats the call after Restore.
 func (s *Scheduler) PrepareEpoch(next *manifest.Manifest) {
-	s.departingOwners, s.isEpochEnding = s.manifest.ListReplacedSeats(&next.Definition), true
+	s.departingOwners = s.manifest.ListReplacedSeats(&next.Definition)
 }
 
 // EndEpoch changes the state to that of next, and extends result, which must be that of the last Apply. It
-// does nothing and returns false while an owner that next replaces has open jobs. It also waits until the seats have closed each direct job.
+// does nothing and returns false while an owner that next replaces has open jobs.
 func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
-	if !s.closeDirectJobs(result) || slices.ContainsFunc(s.departingOwners, func(owner record.Owner) bool { return s.accounts.Owners[owner].Open.JobCount > 0 }) {
+	if slices.ContainsFunc(s.departingOwners, func(owner record.Owner) bool { return s.accounts.Owners[owner].Open.JobCount > 0 }) {
 		return false
 	}
 	s.output.Result = result
@@ -46,7 +46,7 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 	for _, owner := range s.departingOwners {
 		s.resetOwner(owner)
 	}
-	s.highestRound, s.departingOwners, s.isEpochEnding = 0, nil, false
+	s.highestRound, s.departingOwners = 0, nil
 	s.setManifest(next)
 	s.jobs.sweepRuns()
 	s.jobs.reviewChangedJobs()
@@ -124,14 +124,4 @@ func (t *tracker) removeReplicas(j *job, owner record.Owner) {
 		}
 	}
 	j.view, j.shortage, j.inputStates[owner] = &view, record.ReasonWorkerDown, 0
-}
-
-// closeDirectJobs reports whether no job can have a direct certificate that the log lacks. Otherwise it asks the seats to close them.
-func (s *Scheduler) closeDirectJobs(result *Result) (areClosed bool) {
-	s.output.Result, areClosed = result, true
-	for j := s.jobs.table.oldest; j != nil; j = j.next {
-		areClosed = s.jobs.requireCloses(j) && areClosed
-	}
-	s.output.Result = nil
-	return areClosed
 }

@@ -152,7 +152,6 @@ func (t *tracker) addShadow(j *job) {
 // extendJob records the runs that were started on added, and tells the job's workers.
 func (t *tracker) extendJob(j *job, reason record.ExtensionReason, added []record.Endpoint) {
 	t.recordExtension(j, reason, added)
-	t.requireCloses(j) // The closes are then ordered while the added runs compute.
 	j.view.forEachWorker(func(id record.WorkerID) {
 		if containsWorker(added, id) {
 			t.output.NewTasks = append(t.output.NewTasks, t.newTask(j, id))

@@ -120,7 +120,6 @@ func (tr *transcript) computeDigests() (digests []record.Digest) {
 	for commits := range slices.Chunk(tr.commits, commitsPerDigest) {
 		for index := range commits {
 			commit := commits[index].convert(m)
-			correctAckHeights(state.GetScheduler(), commit)
 			if (len(commits)-index)%2 == 1 {
 				commit.Position = []byte("position")
 			}

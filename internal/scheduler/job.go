@@ -77,8 +77,6 @@ type job struct {
 	outputs       [][]byte
 	outputStorage [1][]byte
 	hasEnded      bool
-	// direct is nil unless the job may have a direct certificate that the log lacks.
-	direct *directState
 	// extraOutputBytes is by how much an output may exceed record.MaxOutputBytes. Unless it is 0, outputs holds digests.
 	extraOutputBytes int64
 

@@ -140,3 +140,21 @@ func requireOpenJobsEnd(t *testing.T, snapshotPath string) {
 	require.Zero(t, c.scheduler.GetOpenJobCount())
 	require.EqualValues(t, 4, findOnly[*record.Assignment](t, c.submit(c.signRequest(0, c.newRequest(0))).Records).Request.JobID.Sequence)
 }
+
+// "seat stage" restores a running seat's snapshot. This one has a hedged direct job with one vote, and the device's third request waits.
+func TestRestoreReadsADirectJobAndAWaitingRequest(t *testing.T) {
+	c := newCluster(t, 14, 4)
+	snapshot, err := os.ReadFile("testdata/released/direct-job-adaefac2.snapshot")
+	require.NoError(t, err)
+	c.scheduler, err = scheduler.Restore(c.Manifest, snapshot)
+	require.NoError(t, err)
+	c.clockMs = c.scheduler.GetStatus().ClockMs
+	jobs := c.scheduler.ListOpenJobs()
+	require.Len(t, jobs, 1)
+	require.Equal(t, [record.OwnerCount]bool{1: true}, jobs[0].Voted)
+	result := c.apply(0, c.newChain(0, 1, false)[0])
+	require.Equal(t, []uint64{2}, listAssignedSequences(result))
+	// The release's consortium had another ID, so the waiting request names another predecessor.
+	require.Len(t, result.Skips, 1)
+	require.EqualValues(t, 3, result.Skips[0].JobID.Sequence)
+}

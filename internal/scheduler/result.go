@@ -52,8 +52,6 @@ type Result struct {
 	CarriedEntries [record.OwnerCount][record.OwnerCount]uint32
 	// LargeOutputDigests has the output digest of each counted vote whose output is large, by the vote's commitment.
 	LargeOutputDigests map[record.Digest]record.Digest
-	// ClosingJobs are the direct jobs whose closes the log begins to await.
-	ClosingJobs []record.Digest
 	// Contradictions are rate-limited for each accused owner.
 	Contradictions []Contradiction
 }

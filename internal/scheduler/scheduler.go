@@ -47,7 +47,6 @@ type Scheduler struct {
 
 	// departingOwners are those that an accepted amendment replaces.
 	departingOwners []record.Owner
-	isEpochEnding   bool
 
 	output output
 	// blocks and postponedVotes are empty outside Apply.
@@ -113,7 +112,6 @@ func (s *Scheduler) Apply(commit Commit) *Result {
 	s.forEachBlock((*Scheduler).applyApprovalChanges)
 	s.forEachBlock((*Scheduler).applyWorkerStatuses)
 	s.updateSilence()
-	s.forEachBlock((*Scheduler).applyCloses)
 	s.forEachBlock((*Scheduler).applyVotes)
 	s.forEachBlock((*Scheduler).applyDeclinesAndInputReports)
 	s.jobs.runTimers()

@@ -16,7 +16,7 @@ import (
 const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
-	minSnapshotVersion = 45
+	minSnapshotVersion = directJobsVersion
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -54,14 +54,14 @@ func (s *Scheduler) codeCounters(c *codec.Codec) {
 	c.Uint64(&s.jobs.lastSerial)
 }
 
-func (s *Scheduler) codeHeader(c *codec.Codec) {
+func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	s.codeCounters(c)
 	s.accounts.Code(c)
 	s.standing.Code(c)
 	s.codeOffenses(c)
 	s.releases.code(c)
 	s.jobs.codeOutputAccounts(c)
-	s.codeWaitingRequests(c)
+	s.codeWaitingRequests(c, version)
 }
 
 // decode reads what the parts of ListSnapshotParts write.
@@ -75,10 +75,13 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 		s.decodeWithEstimates(c, version)
 		decodeJob = func(j *job, c *codec.Codec) { j.decodeWithEstimates(c, version) }
 	case version >= minSnapshotVersion && version <= snapshotVersion:
-		s.codeHeader(c)
+		s.codeHeader(c, version)
 		for owner := range record.Owner(record.OwnerCount) {
-			s.codeOwner(c, owner)
+			s.codeOwner(c, owner, version)
 			s.decodeMembers(c, owner, (*fleet.Worker).Code)
+		}
+		if version == directJobsVersion {
+			decodeJob = (*job).decodeWithDirectState
 		}
 	default:
 		c.Failf("snapshot version is %d, expected 1, %d to %d, or %d to %d", version, minEstimatesVersion, maxEstimatesVersion, minSnapshotVersion, snapshotVersion)
@@ -103,11 +106,14 @@ func codeIntegers(c *codec.Codec, values ...*int64) {
 }
 
 // codeOwner lists the owner's fields in every part, other than its principals and workers.
-func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner) {
+func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner, version uint8) {
 	author, group := &s.authors[owner], &s.fleet.Groups[owner]
 	author.budget.Code(c)
 	c.Uint64(&author.lastRound)
-	codeIntegers(c, &author.lastBlockMs, &s.accusations[owner].nextContradictionMs, &s.directories[owner].reservedCount, &group.LastVoteMs, &s.jobs.nextShadowsMs[owner], &s.jobs.nextDirectMs[owner])
+	codeIntegers(c, &author.lastBlockMs, &s.accusations[owner].nextContradictionMs, &s.directories[owner].reservedCount, &group.LastVoteMs, &s.jobs.nextShadowsMs[owner])
+	if version == directJobsVersion {
+		skipBytes(c, 8) // The time of the next direct job.
+	}
 	s.accusations[owner].codeEvidence(c)
 	c.Bool(&group.IsSilent)
 }
@@ -165,7 +171,6 @@ func (j *job) codeIdentity(c *codec.Codec) {
 }
 
 func (j *job) code(c *codec.Codec) {
-	codec.Optional(c, "direct state", &j.direct, (*directState).code)
 	j.codeIdentity(c)
 	codeIntegers(c, &j.firstVoteMs, &j.retryMs, &j.wakeMs, &j.extraOutputBytes)
 	c.Bool(&j.isRelayed)

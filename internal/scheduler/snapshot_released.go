@@ -13,12 +13,14 @@ import (
 // jobs. It skips the estimates, which the present rules do not have.
 
 const (
-	// The releases after the first have versions from minEstimatesVersion to maxEstimatesVersion.
+	// The second and third releases have versions from minEstimatesVersion to maxEstimatesVersion.
 	minEstimatesVersion = 12
 	maxEstimatesVersion = 27
 	// confirmedDelaysVersion is the first with the confirmed waits and the observed slowdowns, and orderingVersion with each job's ordering time.
 	confirmedDelaysVersion = 14
 	orderingVersion        = 18
+	// directJobsVersion is that of the only release with direct certificates.
+	directJobsVersion = 50
 	// skippedRowBytes is the size of a row of standing.
 	skippedRowBytes = (2*record.OwnerCount + 2) * 8
 )
@@ -118,4 +120,13 @@ func (j *job) decodeWithEstimates(c *codec.Codec, version uint8) {
 		r.codeResult(c)
 		skipBytes(c, 2*8) // The predicted wait and run time.
 	})
+}
+
+// decodeWithDirectState skips what a direct job had. That release closed each one before its epoch ended.
+func (j *job) decodeWithDirectState(c *codec.Codec) {
+	const voterBytes = 3 + len(record.PublicKey{}) + len(record.Nonce{}) + 1
+	codec.Optional(c, "direct state", new(*struct{}), func(_ *struct{}, c *codec.Codec) {
+		skipBytes(c, record.VoteQuorum*voterBytes+3*8+1+record.OwnerCount) // The voters, the ack, and the closes.
+	})
+	j.code(c)
 }

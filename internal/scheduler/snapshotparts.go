@@ -52,10 +52,10 @@ func (s *Scheduler) ListSnapshotParts() []*SnapshotPart {
 	var parts []*SnapshotPart
 	addPart := func(code codec.Func) { parts = append(parts, NewSnapshotPart(code)) }
 	addPart(encodeVersion)
-	addPart(s.codeHeader)
+	addPart(func(c *codec.Codec) { s.codeHeader(c, snapshotVersion) })
 	for owner := range record.Owner(record.OwnerCount) {
 		addPart(func(c *codec.Codec) {
-			s.codeOwner(c, owner)
+			s.codeOwner(c, owner, snapshotVersion)
 			c.Length("principals", len(s.directories[owner].principals), math.MaxInt32)
 		})
 		parts = append(parts, s.directories[owner].parts...)

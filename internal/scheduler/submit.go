@@ -116,7 +116,6 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		default:
 			j := &job{Demand: demand, device: device, isRelayed: relay != nil, extraOutputBytes: s.getExtraOutputBytes(request)}
 			s.jobs.assignJob(j, &plan, author, submission, digest, relay)
-			s.startDirectJob(j, submission)
 		}
 	}
 	s.output.stats.Assignments++

@@ -107,9 +107,7 @@ func (t *tracker) computeWakeMs(j *job) int64 {
 // runTimers leaves the rest to the review of each job whose timer has expired.
 func (t *tracker) runTimers() {
 	for j := t.table.oldest; j != nil && t.clock.nowMs-j.assignedMs >= DeadlineMs; j = j.next {
-		if !t.requireCloses(j) {
-			continue
-		} else if !j.hasEnded {
+		if !j.hasEnded {
 			t.failJob(j)
 		}
 		for r := range j.iteratePendingRuns {

@@ -25,9 +25,9 @@ type tracker struct {
 	table jobTable
 	// lastSerial counts assignments. It orders jobs, and seeds deterministic choices.
 	lastSerial uint64
-	// These are indexed by device owner. hedgedCounts counts the open jobs with isHedged. No job is direct before nextDirectMs.
-	hedgedCounts, nextShadowsMs, nextDirectMs [record.OwnerCount]int64
-	outputAccounts                            [record.OwnerCount]outputAccount
+	// These are indexed by device owner. hedgedCounts counts the open jobs with isHedged.
+	hedgedCounts, nextShadowsMs [record.OwnerCount]int64
+	outputAccounts              [record.OwnerCount]outputAccount
 
 	// No snapshot holds these two, so each commit must leave them empty. changedJobs need their replicas and timer
 	// reviewed. needsSweep is set when the state of a worker or seat may affect any open job.

@@ -37,7 +37,7 @@ func (t *tracker) failWithoutPossibleQuorum(j *job) {
 	if len(j.outputs) > 1 && faultCount <= record.MaxFaultyOwners {
 		status = record.StatusNoAgreement
 	}
-	if status != 0 && t.countPossibleVotes(j) < record.VoteQuorum && t.requireCloses(j) {
+	if status != 0 && t.countPossibleVotes(j) < record.VoteQuorum {
 		t.endJob(j, &record.Outcome{Status: status})
 	}
 }

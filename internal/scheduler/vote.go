@@ -35,11 +35,8 @@ func (t *tracker) countVote(j *job, vote *payload.Vote) {
 		if outputIndex != 0 {
 			t.reportContradiction(j, owner)
 		}
-	case j.direct == nil && j.countVotesFor(r.outputIndex) == record.VoteQuorum:
+	case j.countVotesFor(r.outputIndex) == record.VoteQuorum:
 		t.certifyJob(j, r.outputIndex, vote.Output)
-	}
-	if j.direct != nil {
-		t.countDirectVote(j, vote)
 	}
 }
 
@@ -69,9 +66,7 @@ func (t *tracker) certifyJob(j *job, outputIndex uint8, output []byte) {
 	for owner := range record.Owner(record.OwnerCount) {
 		switch r := &j.runs[owner]; {
 		case r.state == runVoted && r.outputIndex == outputIndex:
-			if len(outcome.Votes) < record.VoteQuorum && j.mayCertify(owner) {
-				outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner, Index: r.workerIndex}, Height: r.voteHeight})
-			}
+			outcome.Votes = append(outcome.Votes, record.VoteReference{Worker: record.WorkerID{Owner: owner, Index: r.workerIndex}, Height: r.voteHeight})
 		case r.state == runVoted:
 			t.reportContradiction(j, owner)
 		}
@@ -95,7 +90,7 @@ func (t *tracker) endJob(j *job, outcome *record.Outcome) {
 		}
 	}
 	t.countWork(j, -1)
-	j.hasEnded, j.direct = true, nil
+	j.hasEnded = true
 	j.view.forEachWorker(func(id record.WorkerID) {
 		if !j.isPendingOn(id) {
 			t.output.EndedTasks = append(t.output.EndedTasks, Task{Job: j.view, Worker: id})

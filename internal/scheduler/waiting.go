@@ -29,10 +29,14 @@ type waitingRequest struct {
 
 func (w *waitingRequest) getJobID() record.JobID { return w.batch.Submissions[0].Request.JobID }
 
-func (w *waitingRequest) code(c *codec.Codec) {
+func (w *waitingRequest) code(c *codec.Codec, version uint8) {
 	w.carrier.Code(c)
 	w.digest.Code(c)
-	if w.batch.Code(c); len(w.batch.Submissions) != 1 {
+	codeBatch := w.batch.Code
+	if version == directJobsVersion {
+		codeBatch = w.batch.DecodeWithNonces
+	}
+	if codeBatch(c); len(w.batch.Submissions) != 1 {
 		c.Failf("a waiting request has %d submissions, expected 1", len(w.batch.Submissions))
 	}
 }
@@ -81,8 +85,8 @@ func (s *Scheduler) applyWaitingRequests() {
 	}
 }
 
-func (s *Scheduler) codeWaitingRequests(c *codec.Codec) {
+func (s *Scheduler) codeWaitingRequests(c *codec.Codec, version uint8) {
 	for owner := range s.directories {
-		codec.List(c, "waiting requests", &s.directories[owner].waiting, maxWaitingRequests, (*waitingRequest).code)
+		codec.List(c, "waiting requests", &s.directories[owner].waiting, maxWaitingRequests, func(w *waitingRequest, c *codec.Codec) { w.code(c, version) })
 	}
 }

@@ -20,7 +20,6 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"delegations":         runDelegations,
 	"late-forgery":        runLateForgery,
 	"relay-batches":       runRelayBatches,
-	"direct-jobs":         runDirectJobs,
 	"relay-hedges":        runRelayHedges,
 	"relay-borrowed":      runRelayBorrowed,
 	"waiting-requests":    runWaitingRequests,

@@ -44,7 +44,7 @@ func Init(seatConfig *config.Seat) error {
 		return err
 	}
 	directory := &dataDirectory{fs: vfs.Default, path: seatConfig.DataDirectory}
-	return errors.Join(directory.raiseSignedEpoch(0), directory.storeProofs(seatConfig.Manifest), initEndorsements(vfs.Default, seatConfig))
+	return errors.Join(directory.raiseSignedEpoch(0), directory.storeProofs(seatConfig.Manifest))
 }
 
 // lockFor excludes other processes from the directory. It fails without a change if the directory belongs to

@@ -97,9 +97,6 @@ func (s *seat) newSyncClient(epochConfig *config.Seat) *statesync.Client {
 func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot, isComputed bool) error {
 	m, run := epochConfig.Manifest, s.newEpochRun(epochConfig)
 	isNewWAL, err := s.directory.prepareWAL(m, epochConfig.Owner)
-	if isNewWAL && err == nil {
-		err = s.endorsements.SetComplete() // No direct job outlasts its epoch.
-	}
 	if err = cmp.Or(err, s.directory.storeProofs(m)); err != nil {
 		return err
 	}
@@ -109,7 +106,7 @@ func (s *seat) openEpoch(epochConfig *config.Seat, snapshot *statesync.Snapshot,
 		Application:    applyWrapper[engine.Application](run.application, s.options.WrapApplication),
 		MarkRecovering: s.isDistrusted.Load(), IsFirstStart: isNewWAL && s.precedesNextEpoch.Load(), Logger: s.options.Logger,
 		MinRoundDuration: epochConfig.MinRoundTime, BurstRounds: consensus.JobBurstRounds,
-		WrapSigner: s.options.WrapSigner, ReportRecovering: s.endorsements.SetIncomplete,
+		WrapSigner: s.options.WrapSigner,
 	}
 	if snapshot != nil {
 		if engineConfig.Position, err = run.application.InstallSnapshot(snapshot); err != nil {

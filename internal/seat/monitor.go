@@ -40,9 +40,7 @@ type monitor struct {
 	firstReadyTime atomic.Pointer[time.Time]
 	// hasDistrustedDisk is true once this process has had the recovering mark.
 	hasDistrustedDisk atomic.Bool
-	// hasReplayed is true once the state has all that the seat knew before this process.
-	hasReplayed atomic.Bool
-	keys        keyGate
+	keys              keyGate
 	// resumeRound is the quorum round at which the seat resumed, and at least 1; until then it is 0.
 	// Only the goroutine of runMonitor uses it, and the fields below.
 	resumeRound uint64
@@ -54,7 +52,6 @@ type monitor struct {
 	// switchDeadline is when a seat that was ready ceases to be, unless the new epoch has a commit. It is zero after either.
 	switchDeadline time.Time
 	pacer          roundPacer
-	cpu            cpuMeter
 }
 
 func (m *monitor) getPhase() operator.Phase {
@@ -114,9 +111,6 @@ func (s *seat) runMonitor(ctx context.Context, run *epochRun) {
 		})
 		run.engine.SetMinRoundDuration(s.monitor.pacer.computeMinRound(s.config.MinRoundTime, time.Now(), assignmentCount, jobDelay))
 		hasWork := openJobCount > 0 || checkpointWait > 0
-		if hasWork {
-			s.monitor.cpu.update(time.Now())
-		}
 		delay := s.monitor.computeDelay(time.Now(), s.intake.GetStats(), hasWork)
 		dueTime = time.Now().Add(delay)
 		timer.Reset(delay)
@@ -145,7 +139,6 @@ func (s *seat) checkPhase(run *epochRun) (phase operator.Phase, checkpointWait t
 		run.application.Finalizer.EnableSigning()
 	}
 	checkpointWait = run.application.Finalizer.Tick()
-	run.engine.SetNeedsAllAuthors(s.endorser.AreClosesOverdue())
 	run.engine.SetPaused(run.application.Finalizer.IsHalfFull())
 	isStalled := checkpointWait > maxCheckpointWait || time.Since(run.application.GetLastCommitTime()) > maxCommitInterval
 	phase = s.monitor.computePhase(&status, run.application.GetLastCommitRound(), isStalled)
@@ -154,12 +147,6 @@ func (s *seat) checkPhase(run *epochRun) (phase operator.Phase, checkpointWait t
 	}
 	if phase == operator.PhaseReady && s.directory.signedEpoch.Load() == nil {
 		phase = operator.PhaseCatchingUp // A seat that stopped now would have to recover again in the next epoch.
-	}
-	if phase == operator.PhaseReady {
-		s.monitor.hasReplayed.Store(true)
-		if isComplete, _ := s.endorser.FinishRecovery(); !isComplete { // After an error, the next write stops the seat.
-			phase = operator.PhaseCatchingUp
-		}
 	}
 	if phase != operator.PhaseReady && time.Now().Before(s.monitor.switchDeadline) {
 		return operator.PhaseReady, checkpointWait

@@ -35,7 +35,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi"
 	"github.com/kaldmark-port/tallyport/internal/seat/disagreement"
 	"github.com/kaldmark-port/tallyport/internal/seat/dispatch"
-	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/internal/seat/metrics"
@@ -78,8 +77,6 @@ type seat struct {
 	intake        *intake.Intake
 	dispatcher    *dispatch.Dispatcher
 	carrier       *carrier.Carrier
-	endorser      *endorser.Endorser
-	endorsements  *endorser.DiskStore
 	evidence      *replica.EvidenceProposer
 	enroller      *replica.Enroller
 	foreignKeys   *replica.ForeignKeyFile
@@ -147,10 +144,6 @@ func (s *seat) runFromDisk(ctx context.Context) (err error) {
 	if err := s.checkLedgerEnd(); err != nil {
 		return err
 	}
-	if err := s.openEndorsements(); err != nil {
-		return err
-	}
-	defer s.endorsements.Close()
 	if err := s.connectParts(epochConfig); err != nil {
 		return err
 	}
@@ -208,7 +201,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 	s.mempool = mempool.New(m, owner, epochConfig.SigningKey, func() { s.epoch.Load().engine.NotifyPayload() })
 	s.evidence = replica.NewEvidenceProposer(m, s.state, s.mempool, s.ledger, logger)
 	s.enroller = replica.NewEnroller(s.state, s.mempool, s.ledger)
-	if err := errors.Join(s.loadForeignKeys(), s.createEndorser()); err != nil {
+	if err := s.loadForeignKeys(); err != nil {
 		return err
 	}
 	s.recorder = jobtrace.NewRecorder(s.options.Tracer, historyEventCount)
@@ -227,7 +220,6 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsJobOpen:        func(request *record.Request) bool { return s.state.IsJobOpen(m.ID().Hash(request)) },
 		IsDeviceReserved: s.state.IsDeviceReserved,
-		MayDenyOutcome:   s.endorser.MayDenyOutcome,
 		FetchInput:       s.fetchInput,
 		ListKernels:      s.listKernels,
 		ListRelays:       s.listRelays,
@@ -235,7 +227,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Recorder:         s.recorder,
 	})
 	s.carrier = carrier.New(carrier.Config{
-		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler, Endorser: s.endorser,
+		Manifest: m, Owner: owner, ReadScheduler: s.state.ReadScheduler,
 		Queue: func(relayOwner record.Owner, batches []payload.RelayBatch, votes []payload.Vote) {
 			s.ackTimer.SampleCarried(batches)
 			s.mempool.QueueRelayed(relayOwner, batches, votes)
@@ -312,6 +304,6 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 		func(ctx context.Context) error {
 			return server.ServePlainHTTP(ctx, operatorListener, operator.NewHandler(operatorConfig))
 		},
-		s.endorser.Run, adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.carrier.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
+		adaptTask(s.intake.Run), adaptTask(s.dispatcher.Run), adaptTask(s.carrier.Run), adaptTask(s.evidence.Run), adaptTask(s.statusPage.Run))
 	return group.Wait()
 }

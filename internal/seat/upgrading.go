@@ -51,8 +51,6 @@ func (s *seat) upgradeDirectory(ctx context.Context, epochConfig *config.Seat) (
 	if isConverted = !directory.IsUpgraded(); isConverted {
 		if err := s.serveUpgrade(ctx, epochConfig, directory); err != nil {
 			return false, err
-		} else if err := initEndorsements(s.options.FS, epochConfig); err != nil {
-			return false, err
 		}
 		s.options.Logger.Info("upgraded the data directory", "rules_version", directory.Rules.Version, "base_height", directory.Rules.BaseHeight)
 	}

@@ -110,13 +110,8 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 		}
 		if err != nil {
 			return err
-		} else if endorsements, isDirect := message.(*relayprotocol.Endorsements); isDirect {
-			if err := w.handleEndorsements(seat, endorsements); err != nil {
-				return err
-			}
-		} else {
-			w.applySeatMessage(seat, message)
 		}
+		w.applySeatMessage(seat, message)
 	}
 }
 
@@ -209,8 +204,6 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 	switch message := message.(type) {
 	case *relayprotocol.Fleet:
 		w.setFleetLocked(message)
-	case *relayprotocol.Delegations:
-		w.relay.SetDelegations(message)
 	case *relayprotocol.PlacementSettings:
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Proposals:

@@ -57,7 +57,6 @@ func (w *worker) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(counter, "hedges_total", "Runs that this relay added for late ones.", float64(stats.Relay.Hedges))
 	add(counter, "refusals_total", "Requests that this relay refused with a retry-after.", float64(stats.Relay.Refusals))
 	add(counter, "carrier_changes_total", "Times that this relay turned to other seats.", float64(stats.Relay.CarrierChanges))
-	add(counter, "direct_certificates_total", "Certificates that this relay joined from five seats' endorsements.", float64(stats.Relay.DirectCertificates))
 	add(counter, "device_moves_total", "Devices that this relay sent to a faster one.", float64(stats.Relay.DeviceMoves))
 	add(counter, "input_sent_bytes_total", "Input bytes sent to other workers.", float64(stats.InputBytesSent))
 	add(counter, "declines_total", "Tasks declined.", float64(stats.Declines))

@@ -24,7 +24,6 @@ func (w *worker) createRelay() {
 	}
 	w.relay = relay.New(w.config.Owner, w.publicKey, policy)
 	w.replica = relay.NewReplica(w.relay, w.slots, w.config.Slots)
-	w.enableDirectJobs()
 	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
 	w.backlogTurns = make(chan struct{}, 1)
 	w.connectOwnSeat, w.connectRivalSeats = sync.OnceFunc(func() { close(w.ownSeatFound) }), sync.OnceFunc(func() { close(w.rivalSeatsNeeded) })
@@ -44,7 +43,7 @@ func (w *worker) performRelayEffectsLocked() {
 			}
 			channel := effect.Link.(*upload.Channel)
 			if answers[channel] = append(answers[channel], effect.Answer); effect.Answer.Kind == deviceprotocol.AnswerOutcome {
-				w.recorder.RecordValue(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered, len(effect.Answer.Certificate.Endorsements))
+				w.recorder.Record(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
 			}
 		case relay.SendToPeer:
 			if effect.Message.Kind == relayprotocol.PeerOffer {

@@ -92,7 +92,6 @@ func (w *worker) startRunLocked(t *task) {
 		return
 	}
 	request, input, vote := t.Request, t.input, record.Vote{RequestDigest: t.RequestDigest, Worker: w.getWorkerID(t)}
-	nonce := w.replica.TakeNonce(t.RequestDigest)
 	t.gate = work.Gate{}
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
@@ -104,7 +103,7 @@ func (w *worker) startRunLocked(t *task) {
 		var signed payload.Vote
 		var err error
 		if vote.Output, err = w.runKernel(w.startOverrunWatch(ctx, t), request, input); err == nil {
-			signed = payload.SignAcceptedVote(w.config.Manifest.ID(), w.config.Key, vote, nonce)
+			signed = payload.SignVote(w.config.Manifest.ID(), w.config.Key, vote)
 		}
 		w.finishRun(ctx, t, signed, err)
 	})

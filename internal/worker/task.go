@@ -213,7 +213,7 @@ func (w *worker) endTaskLocked(t *task) {
 }
 
 func (w *worker) reportOutputLocked(t *task) {
-	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.vote.Output, AcceptanceNonce: t.vote.AcceptanceNonce, Signature: t.vote.Signature})
+	w.sendReportLocked(seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.vote.Output, Signature: t.vote.Signature})
 }
 
 func (w *worker) reportDeclineLocked(t *task) {

@@ -76,9 +76,6 @@ func (c *faultyCarrier) selectBehavior(relay record.WorkerID, delivery event) *b
 // InterceptDelivery implements carrier.Interceptor.
 func (c *faultyCarrier) InterceptDelivery(relay record.WorkerID, delivery *relayprotocol.Delivery, take func()) {
 	defer take()
-	if c.withhold.isActive() || c.delay.isActive() {
-		delivery.EndorsementQueries = nil
-	}
 	draw := event{key: rand.Uint64(), affectedOwners: []record.Owner{relay.Owner}}
 	if delivery.Batch != nil && c.replay.findFault(draw) != nil {
 		c.holdDelivery(c.replay, delivery)

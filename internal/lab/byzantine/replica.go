@@ -37,7 +37,7 @@ type receivedOffer struct {
 // faultyReplica implements the behaviors of a worker toward the relays that offer it runs.
 type faultyReplica struct {
 	*faultyWorker
-	idle, busy, delayReplies, overstate, delayOutput, falsify, falsifyNonces *behavior
+	idle, busy, delayReplies, overstate, delayOutput, falsify *behavior
 	// overstatedJobs holds those that were accepted with overstatedWaitMs, each with the behavior that caused it.
 	overstatedJobs recentJobs[*behavior]
 	voteBehaviors  []*behavior
@@ -51,7 +51,7 @@ type faultyReplica struct {
 func newFaultyReplica(w *faultyWorker) *faultyReplica {
 	r := &faultyReplica{
 		faultyWorker: w, idle: w.newBehavior(faults.ReportIdle), busy: w.newBehavior(faults.ReportBusy), delayReplies: w.newBehavior(faults.DelayReplies),
-		delayOutput: w.newBehavior(faults.DelayOutput), falsify: w.newBehavior(faults.FalsifyReplies), falsifyNonces: w.newBehavior(faults.FalsifyNonces), overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
+		delayOutput: w.newBehavior(faults.DelayOutput), falsify: w.newBehavior(faults.FalsifyReplies), overstate: w.newBehavior(faults.OverstateWaits), replyDelays: map[record.PublicKey]time.Duration{},
 	}
 	for _, name := range voteBehaviors {
 		r.voteBehaviors = append(r.voteBehaviors, w.newBehavior(name))
@@ -162,11 +162,6 @@ func (r *faultyReplica) filterSentMessage(peer *record.Endpoint, message *relayp
 				message.Verdict = relayprotocol.Held
 			}
 			r.falsify.countVariant(variant)
-		}
-		job := event{key: getJobKey(message.RequestDigest), affectedOwners: []record.Owner{peer.Worker.Owner}, worker: r.self}
-		if r.falsifyNonces.findFault(job) != nil && faults.IsHonest(r.Faults, peer.Worker.Owner) {
-			message.AcceptanceNonce[0]++
-			r.falsifyNonces.countEffect()
 		}
 		return r.filterReply(peer, message)
 	case relayprotocol.PeerVote:

@@ -73,7 +73,7 @@ var selectiveBehaviors = []faults.Behavior{faults.WithholdCostly, faults.Withhol
 // relayBehaviors would each get too few of the colluders' own jobs among all the others.
 var relayBehaviors = []faults.Behavior{
 	faults.WithholdUnlessSpare, faults.DelayReplies, faults.NameUnaskedWorkers, faults.HoldBatches, faults.ReplayBatches, faults.IgnoreRelays,
-	faults.OverstateWaits, faults.FloodHedges, faults.FalsifyReplies, faults.FalsifyNonces,
+	faults.OverstateWaits, faults.FloodHedges, faults.FalsifyReplies,
 }
 
 var scenarios = []scenario{
@@ -164,7 +164,7 @@ var scenarios = []scenario{
 	},
 	{
 		name:      "timed blocks",
-		behaviors: []faults.Behavior{faults.ProbeTimeouts, faults.ForwardBlocks, faults.FalsifyReplies, faults.FalsifyNonces},
+		behaviors: []faults.Behavior{faults.ProbeTimeouts, faults.ForwardBlocks, faults.FalsifyReplies},
 		variants:  []string{"falsify_replies.full", "falsify_replies.held", "falsify_replies.has_input", "forward_blocks.forwarded"},
 	},
 	{

@@ -94,7 +94,6 @@ const (
 	OverstateWaits      Behavior = "overstate_waits"
 	FloodHedges         Behavior = "flood_hedges"
 	FalsifyReplies      Behavior = "falsify_replies"
-	FalsifyNonces       Behavior = "falsify_nonces"
 )
 
 // Behaviors lists every Behavior.
@@ -104,7 +103,7 @@ var Behaviors = []Behavior{
 	PrivateChain, LargeTwins, InventParents, ServeSlowly, StaySilent, ProbeTimeouts, ForwardBlocks,
 	FloodLinks, TrickleInput, FrameReplica, PullInputs,
 	WithholdCostly, WithholdCautiously, WithholdUnlessSpare, DelayReplies, FalsifyReceipts,
-	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges, FalsifyReplies, FalsifyNonces,
+	StealRuns, AbandonOffers, NameUnaskedWorkers, HoldBatches, ReplayBatches, IgnoreRelays, OverstateWaits, FloodHedges, FalsifyReplies,
 }
 
 // IsFlood reports whether the owner's own devices may be refused because of the behavior.

@@ -25,9 +25,6 @@ const (
 // ComputeFingerprint returns the fingerprint of item under checkpoint. It takes different bytes of
 // the leaf and of the root, which are equal at a height with one record.
 func ComputeFingerprint(id record.ConsortiumID, item record.Record, checkpoint *record.Checkpoint) Fingerprint {
-	if outcome, isOutcome := item.(*record.Outcome); isOutcome && len(outcome.Votes) > 0 {
-		item, checkpoint = outcome.OmitHeights(), new(record.Checkpoint) // A direct certificate has no position in the log.
-	}
 	leaf := id.HashRecord(item)
 	return Fingerprint(binary.BigEndian.Uint32(leaf[:]) ^ binary.BigEndian.Uint32(checkpoint.RecordsRoot[4:]) ^ uint32(checkpoint.Height))
 }

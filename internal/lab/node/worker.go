@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"os"
 	"runtime"
@@ -31,7 +30,6 @@ func (p *process) runWorker(ctx context.Context) error {
 	if p.plan.TransferOnly {
 		return p.runMonitored(ctx, func() error { return transfer.RunReceiver(ctx, p.layout, workerConfig, p.network, p.logger) })
 	}
-	workerConfig.DirectCertificates = cmp.Or(os.Getenv("TALLYPORT_DIRECT"), workerConfig.DirectCertificates)
 	worker.AddNetworkThread(workerConfig.Slots)
 	worker.LimitHeap(workerConfig.InputMemoryBytes)
 	stats := new(worker.Counters)

@@ -41,7 +41,6 @@ type disk struct {
 	walEpoch, provenEpoch uint32
 	// isUnconfirmed is set while the seat may have signed blocks of an epoch after walEpoch.
 	isUnconfirmed bool
-	triples       tripleStore
 }
 
 // newWipedDisk returns an empty directory, as a seat marks it at its start.
@@ -74,7 +73,6 @@ func (d *disk) appendCheckpoint(signed record.SignedCheckpoint) {
 func (d *disk) copyPrefix(writeCount int, ledgerHeight uint64) *disk {
 	result := &disk{syncedCount: writeCount, prunedRound: d.prunedRound, snapshot: d.snapshot, ledger: maps.Clone(d.ledger), ledgerHeight: ledgerHeight, syncedHeight: d.syncedHeight}
 	result.walEpoch, result.provenEpoch, result.isUnconfirmed = d.walEpoch, d.provenEpoch, d.isUnconfirmed
-	result.triples = d.triples.clone()
 	for _, write := range d.writes[:writeCount] {
 		result.appendWrite(write)
 	}

@@ -131,7 +131,7 @@ func (t *seat) queueReport(l *workerLink, report *seatlink.Report) {
 	case report.Kind == seatlink.ReportOutput && mayVote:
 		l.mayVote[report.RequestDigest] = false
 		t.simulation.counters["VotesAtOwnSeat"]++
-		vote := payload.Vote{Vote: record.Vote{RequestDigest: report.RequestDigest, Worker: l.id, Output: report.Output}, AcceptanceNonce: report.AcceptanceNonce, Key: l.worker.publicKey, Signature: report.Signature}
+		vote := payload.Vote{Vote: record.Vote{RequestDigest: report.RequestDigest, Worker: l.id, Output: report.Output}, Key: l.worker.publicKey, Signature: report.Signature}
 		if !vote.Verify(t.consortium.Manifest.ID()) {
 			l.socket.close()
 			return

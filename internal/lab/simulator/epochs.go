@@ -45,7 +45,6 @@ func (t *seat) confirmEpoch(status *consensus.Status) {
 	switch now := t.simulation.now; {
 	case t.resumeRound == 0 || t.commitRound < t.resumeRound:
 		t.disk.isUnconfirmed = t.disk.isUnconfirmed || status.Recovering
-		t.disk.triples.isIncomplete = t.disk.triples.isIncomplete || status.Recovering
 	case t.confirmationTime == 0:
 		t.disk.isUnconfirmed, t.confirmationTime = false, now
 	case now >= t.confirmationTime+confirmationDuration && t.disk.provenEpoch <= t.disk.walEpoch:

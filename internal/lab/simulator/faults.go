@@ -173,7 +173,7 @@ func (f *faultInjector) crashAllNodes() bool {
 func (f *faultInjector) isRecovering(member *node) bool {
 	stored := member.disk
 	synced := disk{writes: stored.writes[:stored.syncedCount]}
-	return synced.isRecovering() || stored.triples.isIncomplete || stored.isRecovering() || f.hasAmendments && stored.isUnconfirmed ||
+	return synced.isRecovering() || stored.isRecovering() || f.hasAmendments && stored.isUnconfirmed ||
 		qualifyByEpoch(stored.walEpoch, stored.getSyncedRound(member.owner)) < max(f.diskFaultRounds[member.index], 1)
 }
 

@@ -25,8 +25,6 @@ const (
 	lieFalseProofs     lie = "FalseProofs"
 	lieWithheldAnswers lie = "WithheldAnswers"
 	lieLateAnswers     lie = "LateAnswers"
-	lieFalseCloses     lie = "FalseCloses"
-	lieWithheldCloses  lie = "WithheldCloses"
 	// These are a replica's. Relays and devices withhold inputs too.
 	lieWithheldRuns     lie = "WithheldRuns"
 	lieForgedOutputs    lie = "ForgedOutputs"
@@ -37,7 +35,6 @@ const (
 	lieWithheldReceipts lie = "WithheldReceipts"
 	lieCorruptInputs    lie = "CorruptInputs"
 	lieWithheldInputs   lie = "WithheldInputs"
-	lieFalseNonces      lie = "FalseNonces"
 	// These are a relay's.
 	lieUnloggedJobs      lie = "UnloggedJobs"
 	lieUnacceptedWorkers lie = "UnacceptedWorkers"
@@ -46,14 +43,13 @@ const (
 	lieFloodedHedges     lie = "FloodedHedges"
 	lieJunkEntries       lie = "JunkEntries"
 	lieHiddenVotes       lie = "HiddenVotes"
-	lieFalseTriples      lie = "FalseTriples"
 )
 
 var allLies = []lie{
 	lieHeldBatches, lieReplayedBatches, lieDroppedBatches, lieDroppedVotes, lieRepeatedVotes, lieFalseClocks, lieFalseDenials, lieFalseProofs,
 	lieWithheldAnswers, lieLateAnswers, lieWithheldRuns, lieForgedOutputs, lieFalseReplies, lieDroppedMessages, lieLateMessages, lieFalseReceipts,
 	lieWithheldReceipts, lieCorruptInputs, lieWithheldInputs, lieUnloggedJobs, lieUnacceptedWorkers, lieFloodedOffers, lieRepeatedOffers,
-	lieFloodedHedges, lieJunkEntries, lieFalseCloses, lieWithheldCloses, lieFalseNonces, lieHiddenVotes, lieFalseTriples,
+	lieFloodedHedges, lieJunkEntries, lieHiddenVotes,
 }
 
 // chooseLies gives the faulty owners a common subset of the lies, each with a probability for every occasion.

@@ -13,7 +13,7 @@ import (
 
 // These tests check the promises of docs/scheduling.md on the relays' path. All times are simulated. -first-seed selects other seeds.
 
-// maxTail is 1.5 times the p99 of added latency without faults and without direct certificates. With them that p99 is about 12 ms.
+// maxTail is 1.5 times the p99 of added latency without faults.
 const maxTail = 96 * time.Millisecond
 
 var (

@@ -42,21 +42,6 @@ var pathBugs = []pathBug{
 	{"carrier hides the workers of a silent seat", "service", ConcernService, patch{
 		"internal/seat/carrier/directory.go", "c.followKernelsLocked(state)", "if c.followKernelsLocked(state); isPlanted($) { state.FillView(c.config.Owner, &view.View) }",
 	}},
-	{"log needs one close", "path", ConcernOneOutcome, patch{
-		"internal/scheduler/direct.go", "if closeCount < record.Quorum {", "if closeCount < record.Quorum && !isPlanted($) {",
-	}},
-	{"seat closes without its triple", "path", ConcernOneOutcome, patch{
-		"internal/seat/endorser/endorser.go", "if next.stored != nil && next", "if !isPlanted($) && next.stored != nil && next",
-	}},
-	{"seat endorses a job that it has closed", "path", ConcernOneOutcome, patch{
-		"internal/scheduler/directquery.go", "j.direct.isClosing || j.DeviceOwner", "j.direct.isClosing && !isPlanted($) || j.DeviceOwner",
-	}},
-	{"epoch ends with open direct jobs", "amendments", ConcernOneOutcome, patch{
-		"internal/scheduler/epoch.go", "	return areClosed", "	return areClosed || isPlanted($)",
-	}},
-	{"endorser calls its job pending", "path", ConcernDeviceView, patch{
-		"internal/seat/endorser/endorser.go", "mayDeny = isOpen && (", "mayDeny = isOpen && (isPlanted($) || ",
-	}},
 	{"sender never turns to the seats for an outcome", "path", ConcernDeadline, patch{
 		"internal/sender/sender.go", "s.emit(Escalate{j})", "if !isPlanted($) { s.emit(Escalate{j}) }",
 	}},

@@ -33,7 +33,6 @@ type pathChecker struct {
 	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.
 	accepted       []acceptedRecord
 	acceptedHeight uint64
-	endorsed       []endorsedTriple
 }
 
 type acceptedRecord struct {
@@ -70,9 +69,7 @@ func (c *checker) observeEnd(j *job, certificate *record.Certificate) {
 	case certificate == nil:
 		c.simulation.counters["Conflicts"]++
 	default:
-		if c.addAcceptedRecord(j, certificate.Outcome.Record, &certificate.Outcome.Inclusion); certificate.IsDirect() {
-			c.checkPendingAnswers(j)
-		}
+		c.addAcceptedRecord(j, certificate.Outcome.Record, &certificate.Outcome.Inclusion)
 	}
 }
 
@@ -92,19 +89,7 @@ func (c *checker) checkAcceptedRecords() {
 
 // hasRecord accepts a nil job.
 func (l *loggedJob) hasRecord(item record.Record) bool {
-	if outcome, isOutcome := item.(*record.Outcome); isOutcome && outcome.IsDirect() {
-		return l != nil && l.outcome != nil && reflect.DeepEqual(outcome, l.outcome.OmitHeights())
-	}
 	return l != nil && (reflect.DeepEqual(item, l.getAssignment()) || reflect.DeepEqual(item, l.outcome))
-}
-
-// awaitsOutcome reports whether a device has a direct certificate whose job the log has yet to end.
-func (c *checker) awaitsOutcome() bool {
-	return slices.ContainsFunc(c.accepted, func(accepted acceptedRecord) bool {
-		logged := c.jobs.loggedByDigest[accepted.job.digest]
-		outcome, isOutcome := accepted.record.(*record.Outcome)
-		return isOutcome && outcome.IsDirect() && (logged == nil || logged.outcome == nil)
-	})
 }
 
 func (c *checker) observeRefusal(j *job, answer *deviceprotocol.Answer) {

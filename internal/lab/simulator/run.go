@@ -46,7 +46,6 @@ func runSeed(seed uint64, run func(*simulation)) (result Result) {
 	}()
 	run(s)
 	s.checker.checkUnloggedWork()
-	s.checker.checkDirectCertificates()
 	for _, member := range s.nodes {
 		if member.process != nil {
 			member.stop(false)
@@ -96,10 +95,10 @@ func (s *simulation) requireConvergence(timeout time.Duration) {
 	jobs := s.workload
 	var targetHeight uint64
 	for deadline := s.now + timeout; s.now < deadline; s.runFor(20 * time.Millisecond) {
-		if targetHeight == 0 && jobs.countOpenJobs() == 0 && !s.checker.awaitsOutcome() && (!s.hasAmendments || s.consortium.Manifest.GetLatest().Epoch > 0) {
+		if targetHeight == 0 && jobs.countOpenJobs() == 0 && (!s.hasAmendments || s.consortium.Manifest.GetLatest().Epoch > 0) {
 			targetHeight = max(uint64(len(s.checker.finalCheckpoints)), s.checker.acceptedHeight)
 		}
-		if targetHeight != 0 && !s.checker.awaitsOutcome() && !slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
+		if targetHeight != 0 && !slices.ContainsFunc(s.listHonestNodes(), func(member *node) bool {
 			status := member.process.core.GetStatus()
 			return !status.CaughtUp || status.Recovering || member.disk.ledgerHeight < targetHeight || member.disk.walEpoch < s.consortium.Manifest.GetLatest().Epoch
 		}) {

@@ -72,7 +72,7 @@ func TestAmendmentSeeds(t *testing.T) {
 func TestPathSeeds(t *testing.T) {
 	counters := []string{
 		"AcksAtSeats", "BusyOffers", "Conflicts", "DeviceMoves", "Escalations", "Extensions", "FullOffers", "HeldOffers", "InvalidDeliveries", "ProofsToReplicas",
-		"Refusals", "RelayFailovers", "RequestsSentAhead", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat", "Closes", "DirectCertificates",
+		"Refusals", "RelayFailovers", "RequestsSentAhead", "Resubmissions", "ServedPulls", "SpentCredits", "Takeovers", "VotesAtOwnSeat",
 	}
 	for _, injected := range pathFaults {
 		counters = append(counters, injected.name)

@@ -8,7 +8,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/consensus"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/internal/seat/carrier"
-	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/seat/mempool"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -29,8 +28,6 @@ type seat struct {
 	mempool   *mempool.Mempool
 	carrier   *carrier.Carrier
 	sessions  []*session
-	endorser  *endorser.Endorser
-	flushAt   time.Duration
 	dispatcher
 	// isReady is whether the phase is operator.PhaseReady.
 	isReady    bool
@@ -60,11 +57,9 @@ func newSeat(p *process) application {
 		mempool:        mempool.New(m, p.owner, key, func() { p.schedule(0, p.core.NotifyPayload) }),
 		snapshotBodies: map[uint64][]byte{}, dispatcher: dispatcher{statuses: map[record.WorkerID]queuedStatus{}},
 	}
-	t.startEndorser()
 	t.startCarrier()
 	p.acceptSocket, p.finishEvent = t.acceptConnection, func() {
 		p.advance()
-		t.scheduleFlush()
 		t.flushSessions()
 	}
 	if p.disk.snapshot.body != nil {

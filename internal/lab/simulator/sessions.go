@@ -56,7 +56,7 @@ func (c seatClock) AfterFunc(delay time.Duration, run func()) { c.schedule(delay
 
 func (t *seat) startCarrier() {
 	config := carrier.Config{
-		Manifest: t.consortium.Manifest, Owner: t.owner, Endorser: t.endorser, Clock: seatClock{&t.program}, IsReady: func() bool { return t.isReady },
+		Manifest: t.consortium.Manifest, Owner: t.owner, Clock: seatClock{&t.program}, IsReady: func() bool { return t.isReady },
 		Placement:     relayprotocol.PlacementSettings{ExtraReplicas: t.simulation.workload.spareCount},
 		ReadScheduler: func(read func(*scheduler.Scheduler)) { read(t.executor.GetScheduler()) },
 		Queue: func(owner record.Owner, batches []payload.RelayBatch, votes []payload.Vote) {

@@ -192,7 +192,7 @@ func (w *worker) endTask(t *task) {
 // reportOutput takes nil too.
 func (w *worker) reportOutput(t *task) {
 	if t != nil && t.vote != nil {
-		w.seat.send(&seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.vote.Output, AcceptanceNonce: t.vote.AcceptanceNonce, Signature: t.vote.Signature})
+		w.seat.send(&seatlink.Report{Kind: seatlink.ReportOutput, RequestDigest: t.RequestDigest, Output: t.vote.Output, Signature: t.vote.Signature})
 	}
 }
 
@@ -252,10 +252,6 @@ func (w *worker) finishRun(t *task) {
 	if s.drawLie(w.owner, lieForgedOutputs) {
 		vote.Output = []byte("forged")
 	}
-	nonce := w.replica.TakeNonce(t.RequestDigest)
-	if s.drawLie(w.owner, lieFalseNonces) {
-		nonce[0]++
-	}
-	t.vote = new(payload.SignAcceptedVote(s.consortium.Manifest.ID(), w.key, vote, nonce))
+	t.vote = new(payload.SignVote(s.consortium.Manifest.ID(), w.key, vote))
 	w.replica.HandleVote(w.getUptime(), t.vote)
 }

@@ -78,8 +78,6 @@ func (h *workerHost) start() {
 	requireNoError(err)
 	w := &worker{workerHost: h, relay: relay.New(h.owner, h.publicKey, policy), slots: slots.New[*task](h.slotCount)}
 	w.replica = relay.NewReplica(w.relay, w.slots, h.slotCount)
-	w.relay.SetDirectPolicy(s.workload.directPolicy, s.consortium.Manifest)
-	w.replica.SetNoncePrefix(uint64(s.now) + 1)
 	w.uploader = uploader{program: &w.program, key: h.publicKey, peers: map[record.PublicKey]*socket{}}
 	h.process, w.acceptSocket = w, w.acceptConnection
 	w.startProgram(&h.host, w.performEffects)
@@ -139,10 +137,6 @@ func (w *worker) applySeatMessage(seat record.Owner, message any) {
 		for index := range answers {
 			w.relay.HandleAnswer(now, seat, &answers[index])
 		}
-	case *relayprotocol.Endorsements:
-		w.handleEndorsements(seat, message)
-	case *relayprotocol.Delegations:
-		w.relay.SetDelegations(message)
 	case *relayprotocol.PlacementSettings:
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Clock:
@@ -172,7 +166,9 @@ func (w *worker) queueDelivery(message relay.SendToSeat) {
 		const maxMessageBytes = 512
 		for messages := range slices.Chunk(connection.queue, min(s.limits.PayloadBytes, maxPayloadBytes)/maxMessageBytes) {
 			for _, delivery := range relay.BuildDeliveries(w.publicKey, messages) {
-				w.falsifyDirectDelivery(delivery)
+				if len(delivery.Votes) > 0 && s.drawLie(w.owner, lieHiddenVotes) {
+					delivery.Votes = nil
+				}
 				if w.falsifyDelivery(delivery); delivery.Batch != nil {
 					delivery.Batch.SignFor(s.consortium.Manifest.ID(), w.key, message.Seat)
 				}

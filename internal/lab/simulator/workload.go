@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/certificate"
-	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -43,7 +42,6 @@ type workloadShape struct {
 	minWorkerCount, maxWorkerCount int
 	slotCount                      int
 	spareCount                     uint8
-	directPolicy                   relay.DirectPolicy
 	// clientOwners has an element for each client.
 	clientOwners []record.Owner
 	// maxLatency limits that of each host.
@@ -69,7 +67,6 @@ func (s *simulation) startWorkload(shape workloadShape) *workload {
 	w := &workload{simulation: s, workloadShape: shape, workersByKey: map[record.PublicKey]*workerHost{}, verifier: certificate.NewVerifier(s.consortium.Manifest)}
 	s.workload, s.newApplication, w.floodVictim.Owner = w, newSeat, drawElement(s, s.listHonestOwners()...)
 	s.chooseLies()
-	w.directPolicy = drawElement(s, relay.DirectIfFaster, relay.DirectAlways, relay.DirectAlways)
 	s.trace("honest owners %v, lies %v, %+v", s.listHonestOwners(), s.lieProbabilities, shape)
 	for _, member := range s.nodes {
 		member.host = w.drawHost(fmt.Sprint("seat", member.index), member.owner, 1e9)

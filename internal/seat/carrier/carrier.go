@@ -22,7 +22,6 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
-	"github.com/kaldmark-port/tallyport/internal/seat/endorser"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -45,8 +44,6 @@ type Config struct {
 	// Queue takes the entries of an owner's relay for the next block.
 	Queue        func(record.Owner, []payload.RelayBatch, []payload.Vote)
 	OpenFollower func(ctx context.Context, send func([]byte) error, abort func()) Follower
-	// Endorser is nil only in tests.
-	Endorser *endorser.Endorser
 	// Placement goes to the own relays. RequestProposals answers their queries, as Intake.RequestProposals does.
 	Placement        relayprotocol.PlacementSettings
 	RequestProposals func([]placement.Job, func([]placement.Proposal))
@@ -100,9 +97,9 @@ type Carrier struct {
 	mutex sync.Mutex
 	links map[record.WorkerID]*Link // guarded by mutex
 	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
-	fleet, view, kernels, delegations []byte
-	observations                      relay.Pool // guarded by mutex
-	isPoolFlushScheduled              bool       // guarded by mutex
+	fleet, view, kernels []byte
+	observations         relay.Pool // guarded by mutex
+	isPoolFlushScheduled bool       // guarded by mutex
 }
 
 // Link is the connection of one relay.
@@ -225,15 +222,9 @@ var ErrNoTokens = errors.New("the relay's owner has no tokens")
 
 // TakeDelivery returns ErrNoTokens, or an error for a delivery that no honest relay sends. The caller then closes the link.
 func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
-	if len(delivery.EndorsementQueries) > 0 && c.config.Endorser != nil {
-		c.config.Endorser.TakeQueries(l, delivery.EndorsementQueries)
-	}
 	queries, err := listQueries(l, delivery)
 	if err != nil {
 		return err
-	}
-	if delivery.HasOnlyEndorsementQueries() {
-		return nil
 	}
 	if count := follower.Follow(queries); count > 2*relayprotocol.MaxFollowedJobs {
 		return fmt.Errorf("the relay follows %d jobs", count)
@@ -314,9 +305,6 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 
 // Publish follows each commit, without the scheduler's lock.
 func (c *Carrier) Publish(result *scheduler.Result) {
-	if c.config.Endorser != nil {
-		c.config.Endorser.Publish(result)
-	}
 	tokenCounts := result.CarriedEntries[c.config.Owner]
 	var deviceKeys relayprotocol.DeviceKeys
 	for _, item := range result.Records {

@@ -93,7 +93,6 @@ func (c *Carrier) followStateLocked(state *scheduler.Scheduler) {
 	}
 	c.followKernelsLocked(state)
 	c.sendRevokedWorkersLocked(state, c.links)
-	c.sendChangeLocked(relayprotocol.KindDelegations, &c.delegations, listDelegations(state, &fleet))
 	c.sendChangeLocked(relayprotocol.KindFleet, &c.fleet, &fleet)
 	c.sendChangeLocked(relayprotocol.KindView, &c.view, &view)
 }
@@ -126,7 +125,6 @@ func (c *Carrier) sendDirectoryLocked(state *scheduler.Scheduler, l *Link) {
 	if c.kernels != nil {
 		l.sendFrame(relayprotocol.KindKernels, c.kernels)
 	}
-	l.sendFrame(relayprotocol.KindDelegations, c.delegations)
 	l.sendFrame(relayprotocol.KindFleet, c.fleet)
 	l.sendFrame(relayprotocol.KindView, c.view)
 }

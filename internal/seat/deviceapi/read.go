@@ -120,13 +120,8 @@ func (s *Server) findCurrentJob(ctx context.Context, id record.JobID, budget loo
 	case job.Incomplete:
 		return nil, convertHintToError(s.explainLookupError(ledger.ErrMissing))
 	}
-	job.Incomplete = job.Certificate == nil && (refusal != nil || s.mayBeCertified(job))
+	job.Incomplete = job.Certificate == nil && refusal != nil
 	return job, nil
-}
-
-// mayBeCertified reports whether a device may hold a direct certificate of job, which has no outcome in the ledger.
-func (s *Server) mayBeCertified(job *ledger.Job) bool {
-	return s.config.MayDenyOutcome != nil && !s.config.MayDenyOutcome(s.config.Manifest.ID().Hash(&job.Ack.Record.Request))
 }
 
 // GetDeviceHead returns a device's newest request, with its proof if this seat has one.

@@ -114,7 +114,7 @@ func (s *Server) searchNewestAcks(ctx context.Context, query *deviceprotocol.Que
 		} else if err != nil {
 			return nil, false, err
 		}
-		response.Jobs, response.Incomplete = append(response.Jobs, s.describeJob(job)), response.Incomplete || job.Incomplete || job.Certificate == nil && s.mayBeCertified(job)
+		response.Jobs, response.Incomplete = append(response.Jobs, s.describeJob(job)), response.Incomplete || job.Incomplete
 		listBytes += proto.Size(response.Jobs[len(response.Jobs)-1])
 	}
 	for _, gap := range slices.Concat(earlierGaps, stored.ListGaps()) {

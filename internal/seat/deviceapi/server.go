@@ -83,8 +83,6 @@ type Config struct {
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// ListRelays, unless nil, returns the workers of an owner that are up. isKnown is false while the seat catches up.
 	ListRelays func(record.Owner) (relays []record.Endpoint, isKnown bool)
-	// MayDenyOutcome, unless nil, is that of the seat's endorser.
-	MayDenyOutcome func(requestDigest record.Digest) bool
 	// IsJobOpen, unless nil, reports whether the applied log has request, and no outcome of it.
 	IsJobOpen func(request *record.Request) bool
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.

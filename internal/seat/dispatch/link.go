@@ -212,7 +212,7 @@ func (d *Dispatcher) receiveMessages(l *link) error {
 }
 
 func (l *link) newVote(report *seatlink.Report) payload.Vote {
-	return payload.Vote{Vote: record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}, AcceptanceNonce: report.AcceptanceNonce, Key: l.key, Signature: report.Signature}
+	return payload.Vote{Vote: record.Vote{RequestDigest: report.RequestDigest, Worker: l.worker, Output: report.Output}, Key: l.key, Signature: report.Signature}
 }
 
 func (d *Dispatcher) deleteLinkLocked(l *link) {

@@ -54,8 +54,6 @@ func computeMaxUnits(entry codec.Value) int64 {
 	switch entry := entry.(type) {
 	case *payload.Vote:
 		return int64(1 + budget.ComputeIgnoredVoteUnits(entry.Output) + budget.ComputeLargeOutputUnits(entry.Output))
-	case *payload.Close:
-		return budget.CloseUnits
 	case *payload.WorkerStatus:
 		return budget.WorkerStatusUnits + budget.KeyCheckUnits
 	case *payload.RelayBatch:

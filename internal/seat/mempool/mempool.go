@@ -130,18 +130,6 @@ func (p *Mempool) QueueRelayed(relayOwner record.Owner, batches []payload.RelayB
 	})
 }
 
-// QueueCloses copies closes whose triples are valid. They replace those of the same jobs. A lost one is not queued again.
-func (p *Mempool) QueueCloses(closes []payload.Close) {
-	isReplaced := make(map[record.Digest]bool, len(closes))
-	for _, added := range closes {
-		isReplaced[added.RequestDigest] = true
-	}
-	p.applyChange(func(q *queues) {
-		q.closes = slices.DeleteFunc(q.closes, func(queued payload.Close) bool { return isReplaced[queued.RequestDigest] })
-		q.closes = appendBounded(q.closes, closes, maxQueuedReports)
-	})
-}
-
 // QueueEnrollments copies enrollments of the seat's own principals. The caller bounds their number.
 func (p *Mempool) QueueEnrollments(enrollments []payload.Enrollment) {
 	p.applyChange(func(q *queues) { q.enrollments = append(q.enrollments, enrollments...) })

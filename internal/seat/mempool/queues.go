@@ -26,7 +26,6 @@ type queues struct {
 	attestations    []payload.Attestation
 	approvalChanges []payload.ApprovalChange
 	revocations     []payload.SignedRevocation
-	closes          []payload.Close
 	// largeVotes is indexed by the owner whose workers sent them.
 	largeVotes [record.OwnerCount]largeVotes
 
@@ -35,7 +34,7 @@ type queues struct {
 }
 
 func (q *queues) hasEntries(allowed allowance) bool {
-	return allowed.voteUnits > 0 && (len(q.statuses)+len(q.closes)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 || q.hasDueLargeVotes(allowed.clockMs)) ||
+	return allowed.voteUnits > 0 && (len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 || q.hasDueLargeVotes(allowed.clockMs)) ||
 		allowed.requestUnits > 0 && len(q.evidence)+len(q.approvalChanges)+len(q.revocations)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
@@ -68,7 +67,6 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	taken.attestations = takeFront(&q.attestations, payload.MaxAttestations, fits)
 	taken.statuses = takeFront(&q.statuses, payload.MaxWorkerStatuses, fitsVotes)
 	taken.votes = takeFront(&q.votes, payload.MaxVotes, fitsVotes)
-	taken.closes = takeFront(&q.closes, payload.MaxCloses, fitsVotes)
 	taken.declines = takeFront(&q.declines, payload.MaxDeclines, fitsVotes)
 	taken.inputReports = takeFront(&q.inputReports, payload.MaxInputReports, fitsVotes)
 	taken.revocations = takeFront(&q.revocations, payload.MaxRevocations, fitsRequests)
@@ -106,7 +104,7 @@ func (q *queues) buildPayload(id record.ConsortiumID, key ed25519.PrivateKey) (*
 	entries := &payload.Payload{
 		Enrollments: q.enrollments, WorkerStatuses: q.statuses, Declines: q.declines, InputReports: q.inputReports, Evidence: q.evidence,
 		Votes: q.votes, RelayBatches: q.relayBatches, Attestations: q.attestations, ApprovalChanges: q.approvalChanges,
-		Revocations: q.revocations, Closes: q.closes, Submissions: make([]payload.Submission, len(q.submissions)),
+		Revocations: q.revocations, Submissions: make([]payload.Submission, len(q.submissions)),
 	}
 	for index := range q.statuses {
 		if status := &q.statuses[index]; status.Key != (record.PublicKey{}) {
@@ -139,7 +137,6 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 	}
 	q.submissions = append(submissions, q.submissions...)
 	q.relayBatches = slices.Concat(entries.RelayBatches, q.relayBatches)
-	q.closes = slices.Concat(entries.Closes, q.closes)
 	q.declines = slices.Concat(entries.Declines, q.declines)
 	q.inputReports = slices.Concat(entries.InputReports, q.inputReports)
 	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)

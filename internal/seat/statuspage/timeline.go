@@ -52,7 +52,7 @@ type event struct {
 	// Height is 0 unless the event is a record.
 	Height   uint64 `json:"height,omitempty"`
 	OffsetMs int64  `json:"offset_ms"`
-	// Detail is the entry seat, the extension's reason, the vote's relation to the outcome, the status, or directDetail.
+	// Detail is the entry seat, the extension's reason, the vote's relation to the outcome, or the status.
 	Detail  string   `json:"detail"`
 	Workers []string `json:"workers,omitempty"`
 	Output  string   `json:"output,omitempty"`

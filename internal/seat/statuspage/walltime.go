@@ -49,18 +49,11 @@ func (p *Page) findFinalTime(checkpoint *record.Checkpoint) (unixMs int64, isMea
 // shownKinds are the steps that a timeline lists beside the ledger's records.
 var shownKinds = []jobtrace.Kind{jobtrace.Admitted, jobtrace.InputReceived, jobtrace.RunStarted, jobtrace.RunEnded, jobtrace.Declined, jobtrace.Delivered}
 
-// directDetail marks the delivery of a direct certificate, which precedes the log's outcome.
-const directDetail = "direct"
-
 // convertSteps returns the first step of each shown kind that party took.
 func convertSteps(party string, steps []jobtrace.Event) (events []event) {
 	for _, kind := range shownKinds {
 		if index := slices.IndexFunc(steps, func(step jobtrace.Event) bool { return step.Kind == kind }); index >= 0 {
-			converted := event{Kind: kind.String(), Workers: []string{party}, unixMs: steps[index].Time.UnixMilli()}
-			if kind == jobtrace.Delivered && steps[index].Value > 0 {
-				converted.Detail = directDetail
-			}
-			events = append(events, converted)
+			events = append(events, event{Kind: kind.String(), Workers: []string{party}, unixMs: steps[index].Time.UnixMilli()})
 		}
 	}
 	return events
@@ -109,7 +102,7 @@ func (t *timeline) arrangeEvents(captureTimeMs uint64) {
 			if recordMs = current.unixMs; current.Kind == "outcome" {
 				outcomeMs = recordMs
 			}
-		case current.Kind == jobtrace.Delivered.String() && current.Detail != directDetail:
+		case current.Kind == jobtrace.Delivered.String():
 			current.unixMs = max(current.unixMs, outcomeMs)
 		}
 	}

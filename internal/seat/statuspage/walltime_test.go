@@ -69,13 +69,6 @@ func TestWaitRunsFromCaptureToDelivery(t *testing.T) {
 	}
 }
 
-func TestWaitEndsAtADirectCertificateBeforeTheOutcome(t *testing.T) {
-	result := timeline{Events: []event{{Kind: "assignment", Height: 1, unixMs: 1000}, {Kind: "outcome", Height: 2, unixMs: 3000}}}
-	result.Events = append(result.Events, convertSteps("relay", []jobtrace.Event{{Kind: jobtrace.Delivered, Time: time.UnixMilli(1100), Value: record.Quorum}})...)
-	result.arrangeEvents(500)
-	require.EqualValues(t, 600, *result.WaitMs)
-}
-
 func TestRelayStepsNameTheirOwners(t *testing.T) {
 	var actual []string
 	for _, converted := range newFixture(t).convertRelaySteps("relay", 0, []jobtrace.Event{

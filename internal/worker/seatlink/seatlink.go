@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 46
+const Version = 51
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
@@ -110,9 +110,8 @@ type Report struct {
 	Kind          ReportKind
 	RequestDigest record.Digest
 	// Output and Signature, that of a payload.Vote, are present with ReportOutput.
-	Output          []byte
-	AcceptanceNonce record.Nonce
-	Signature       record.Signature
+	Output    []byte
+	Signature record.Signature
 	// KernelFault is present with ReportDecline. See payload.Decline.
 	KernelFault record.Status
 	// InputState is present with ReportInput.
@@ -128,7 +127,6 @@ func (r *Report) Code(c *codec.Codec) {
 	switch r.Kind {
 	case ReportOutput:
 		c.Bytes("output", &r.Output, record.MaxDeclaredOutputBytes)
-		r.AcceptanceNonce.Code(c)
 		r.Signature.Code(c)
 	case ReportDecline:
 		payload.CodeKernelFault(c, &r.KernelFault)

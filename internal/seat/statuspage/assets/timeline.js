@@ -143,8 +143,7 @@ function describeWait({ events, wait_ms, estimated }) {
   }
   const start = events[0].kind === "capture" ? "the capture time on the device's clock" : "the first known step, since the device's clock is ahead or unset";
   const delivery = events.find((event) => event.kind === "delivered");
-  const proof = delivery?.detail === "direct" ? "a direct certificate" : "the outcome";
-  const end = delivery ? `the delivery of ${proof}` : "the outcome, whose delivery this seat did not see";
+  const end = delivery ? "the delivery of the outcome" : "the outcome, whose delivery this seat did not see";
   const summary = createElement("p", "The device waited ", createElement("b.wait", `${formatNumber(wait_ms)} ms`), `, from ${start} to ${end}.`);
   if (estimated) summary.append(" This seat was behind, or the job is old, so records have their checkpoints' times, which are a few rounds early.");
   return [summary, bar, legend];
@@ -182,6 +181,6 @@ function createEventItem({ kind, height, offset_ms, detail, workers = [], causes
 
 /** @param {string} detail a status, an extension's reason, a vote's relation to the outcome, or the kind of a certificate */
 function createDetailBadge(detail) {
-  if (detail === "certified" || detail === "agrees" || detail === "direct") return createBadge("good", detail);
+  if (detail === "certified" || detail === "agrees") return createBadge("good", detail);
   return createBadge(detail === "rejected" || detail in EXTENSION_CAUSES ? "warning" : "bad", detail);
 }
