@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -38,8 +41,8 @@ const (
 	maxParallelScans      = 8
 	// maxOpenFiles bounds a device's claimed files. The others wait in its inbox.
 	maxOpenFiles = 1024
-	// storeDelay is how long a claimed file's input may wait in memory.
-	storeDelay = 5 * time.Second
+	// maxFileRetryDelay bounds the delay between attempts at a file that met an error.
+	maxFileRetryDelay = 8 * time.Second
 )
 
 // inbox is the state of one device's directory. One scan at a time uses it.
@@ -49,7 +52,10 @@ type inbox struct {
 	goroutines *sync.WaitGroup
 	warnings   rate.Sometimes
 	// observed holds the files of the last scan, by path.
-	observed map[string]*inboxFile
+	observed  map[string]*inboxFile
+	scanIndex uint64
+	// openJobCount counts the claimed files without a written result.
+	openJobCount atomic.Int64
 
 	mutex sync.Mutex
 	// openPaths holds the claimed files that have a job. It is guarded by mutex, which also serializes the choice of results' names.
@@ -63,6 +69,20 @@ func (g *gateway) watchDirectory(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	inboxes, warnings := map[string]*inbox{}, rate.Sometimes{Interval: warningInterval}
+	getInbox := func(name string) *inbox {
+		if inboxes[name] == nil {
+			inboxes[name] = &inbox{gateway: g, deviceName: name, goroutines: &goroutines, warnings: rate.Sometimes{Interval: warningInterval}, openPaths: map[string]bool{}}
+		}
+		return inboxes[name]
+	}
+	claimedJobs, err := g.outbox.ListClaimedJobs()
+	if err != nil {
+		return err
+	}
+	for _, claimed := range claimedJobs {
+		deviceName, _ := claimed.Job.GetKey()
+		getInbox(deviceName).startFinishing(ctx, claimed)
+	}
 	for {
 		entries, err := os.ReadDir(g.config.Directory.Path)
 		if err != nil {
@@ -74,10 +94,8 @@ func (g *gateway) watchDirectory(ctx context.Context) error {
 			name := entry.Name()
 			if record.ValidateName(name) != nil || entry.Type().IsRegular() {
 				continue
-			} else if inboxes[name] == nil {
-				inboxes[name] = &inbox{gateway: g, deviceName: name, goroutines: &goroutines, warnings: rate.Sometimes{Interval: warningInterval}, openPaths: map[string]bool{}}
 			}
-			current := inboxes[name]
+			current := getInbox(name)
 			scans.Go(func() error {
 				current.warnSometimes(current.scan(ctx))
 				return nil
@@ -108,7 +126,8 @@ func (b *inbox) scan(ctx context.Context) (failures error) {
 		return err
 	}
 	defer root.Close()
-	files, failures := b.listSettledFiles(root)
+	failures = b.observeFiles(root)
+	files := b.listReadyFiles(time.Now())
 	if len(files) == 0 {
 		return failures
 	}
@@ -120,23 +139,19 @@ func (b *inbox) scan(ctx context.Context) (failures error) {
 		return err
 	}
 	for _, file := range files {
-		if ctx.Err() != nil || b.countOpenFiles() >= maxOpenFiles {
+		if ctx.Err() != nil || b.openJobCount.Load() >= maxOpenFiles {
 			break
 		}
 		content, err := file.claim(root)
-		if err != nil {
+		if isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			return errors.Join(failures, err) // The cause is not in the file, so later ones must not overtake it.
+		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", file.path, err))
 		} else if err := b.submitFile(ctx, root, device, file, content); err != nil {
 			return errors.Join(failures, err) // Later files must not overtake this one.
 		}
 	}
 	return failures
-}
-
-func (b *inbox) countOpenFiles() int {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return len(b.openPaths)
 }
 
 func (b *inbox) setOpen(filePath string, isOpen bool) {
@@ -149,39 +164,75 @@ func (b *inbox) setOpen(filePath string, isOpen bool) {
 	}
 }
 
-func (b *inbox) listSettledFiles(root *os.Root) (settled []*inboxFile, failures error) {
+// observeFiles updates observed.
+func (b *inbox) observeFiles(root *os.Root) error {
 	b.mutex.Lock()
 	openPaths := maps.Clone(b.openPaths)
 	b.mutex.Unlock()
 	previous := b.observed
 	b.observed = map[string]*inboxFile{}
-	// The function returns no error.
-	_ = fs.WalkDir(root.FS(), inboxName, func(filePath string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		switch {
-		case err != nil:
-		case entry.IsDir() && isTemporaryName(entry.Name()):
-			return fs.SkipDir
-		case entry.Type().IsRegular() && !isTemporaryName(entry.Name()) && !openPaths[filePath]:
-			info, err = entry.Info()
+	b.scanIndex++
+	return walkFiles(root, inboxName, func(filePath string, entry fs.DirEntry) error {
+		if openPaths[filePath] {
+			return nil
 		}
-		if err != nil && (filePath == inboxName || !errors.Is(err, fs.ErrNotExist)) {
-			failures = errors.Join(failures, err)
-		} else if info != nil {
-			file := previous[filePath]
-			if file == nil || file.path != filePath || !isSameVersion(file.info, info) { // A claim changes the path, and a new file may reuse its inode.
-				file = &inboxFile{path: filePath, info: info, unchangedSince: time.Now()}
-			}
-			if b.observed[filePath] = file; !file.isTruncated && time.Since(file.unchangedSince) >= b.config.Directory.SettleTime.Duration {
-				settled = append(settled, file)
-			}
+		info, err := entry.Info()
+		if err != nil || !info.Mode().IsRegular() {
+			return err
 		}
+		file := previous[filePath]
+		if file == nil || file.path != filePath || !isSameVersion(file.info, info) { // A claim changes the path, and a new file may reuse its inode.
+			file = &inboxFile{path: filePath, info: info, unchangedSince: time.Now(), firstScanIndex: b.scanIndex}
+		}
+		b.observed[filePath] = file
 		return nil
 	})
-	slices.SortFunc(settled, func(first, second *inboxFile) int {
-		return cmp.Or(first.info.ModTime().Compare(second.info.ModTime()), strings.Compare(first.getName(), second.getName()))
+}
+
+// walkFiles visits the regular files below directory that have no temporary name. fs.WalkDir would refuse paths that are not UTF-8.
+func walkFiles(root *os.Root, directory string, visit func(filePath string, entry fs.DirEntry) error) error {
+	file, err := root.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	entries, failures := file.ReadDir(-1)
+	failures = errors.Join(failures, file.Close())
+	for _, entry := range entries {
+		var err error
+		if entryPath := path.Join(directory, entry.Name()); isTemporaryName(entry.Name()) {
+			continue
+		} else if entry.IsDir() {
+			err = walkFiles(root, entryPath, visit)
+		} else if entry.Type().IsRegular() {
+			err = visit(entryPath, entry)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
+// listReadyFiles returns the files that have settled, oldest first, without those that would overtake an older one.
+//
+// A scan can miss a file that was complete before another that it sees, but the next scan has both. So a file waits only
+// for older ones that were seen at most one scan after it. Later ones arrived later, whatever their times are.
+func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
+	files := slices.SortedFunc(maps.Values(b.observed), func(first, second *inboxFile) int {
+		if order := first.info.ModTime().Compare(second.info.ModTime()); order != 0 {
+			return order
+		}
+		return strings.Compare(first.getName(), second.getName())
 	})
-	return settled, failures
+	firstUnsettledScanIndex := uint64(math.MaxUint64)
+	for _, file := range files {
+		if file.firstScanIndex == b.scanIndex || now.Sub(file.unchangedSince) < b.config.Directory.SettleTime.Duration {
+			firstUnsettledScanIndex = min(firstUnsettledScanIndex, file.firstScanIndex)
+		} else if !file.isTruncated && file.firstScanIndex+1 < firstUnsettledScanIndex {
+			ready = append(ready, file)
+		}
+	}
+	return ready
 }
 
 // submitFile returns an error if the claimed file must be submitted again.
@@ -194,38 +245,23 @@ func (b *inbox) submitFile(ctx context.Context, root *os.Root, device *Device, f
 		named.Reference = cmp.Or(device.Reference, stem)
 		device = &named
 	}
-	job, err := b.acceptJob(ctx, device, request, bytes.NewReader(content), file.info.Size())
+	job, err := b.acceptJob(ctx, device, &request, bytes.NewReader(content), file.info.Size())
 	if errors.Is(err, outbox.ErrInputTooLarge) {
-		return b.publishResult(root, file, b.reportRefusal(sourceDirectory, "", err).encode(), false)
+		b.warnSometimes(b.refuseFile(root, file, err)) // Later files need not wait for one that becomes no job.
+		return nil
 	} else if err != nil {
 		b.metrics.refusals.WithLabelValues(sourceDirectory, newRefusal("", err).Code).Inc()
 		return err // The cause is not in the file.
 	}
-	b.setOpen(file.path, true)
-	b.goroutines.Go(func() {
-		defer b.setOpen(file.path, false)
-		b.warnSometimes(b.finishFile(ctx, file, job))
-	})
+	claim := outbox.Claim{Path: file.path, ModifiedAtNs: file.info.ModTime().UnixNano(), InputDigest: request.inputDigest}
+	b.warnSometimes(job.AddClaim(claim, false)) // Without it, the next process still finds the job by the file's key.
+	b.startFinishing(ctx, outbox.ClaimedJob{Claim: claim, Job: job})
 	return nil
 }
 
-// finishFile waits for the result of job. After an error, the next scans find the file again.
-func (b *inbox) finishFile(ctx context.Context, file *inboxFile, job *outbox.Job) error {
-	wait, cancel := context.WithTimeout(ctx, storeDelay)
-	defer cancel()
-	if job.WaitForResult(wait) == nil {
-		_ = job.Store() // This frees memory. The claimed file is the copy that counts.
-	}
-	select {
-	case <-job.Done():
-	case <-ctx.Done():
-		return nil
-	}
-	root, err := b.openRoot()
-	if err != nil {
+func (b *inbox) refuseFile(root *os.Root, file *inboxFile, cause error) error {
+	if err := b.writeResult(root, file.path, b.reportRefusal(sourceDirectory, "", cause).encode()); err != nil {
 		return err
 	}
-	defer root.Close()
-	_, key := job.GetKey()
-	return b.publishResult(root, file, encodeResult(key, job.GetResult()), job.GetResult().Failure == "")
+	return b.moveToFailed(root, file.path)
 }

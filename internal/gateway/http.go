@@ -154,7 +154,7 @@ func (g *gateway) handlePost(x *exchange, device *Device) error {
 	if g.exceedsConnectionMemory(x.request) {
 		x.response.Header().Set("Connection", "close")
 	}
-	job, err := g.acceptJob(x.request.Context(), device, parsed, x, x.request.ContentLength)
+	job, err := g.acceptJob(x.request.Context(), device, &parsed, x, x.request.ContentLength)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,26 +32,33 @@ var claimPattern = regexp.MustCompile(`(?s)^\.tallyport-([0-9a-f]{8})-(.+)$`)
 var temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filepart", ".crdownload"}
 
 var (
-	errStillWritten = errors.New("it is still being written")
-	errTruncated    = errors.New("it is empty, or an image without its end; it waits for the rest")
+	errStillWritten   = errors.New("it is still being written")
+	errWritersUnknown = errors.New("the system does not tell whether it is open for writing")
+	errTruncated      = errors.New("it is empty, or an image without its end; it waits for the rest")
 )
 
 func isTemporaryName(name string) bool {
 	return !claimPattern.MatchString(name) && (name[0] == '.' || strings.HasSuffix(name, "~") || slices.Contains(temporaryExtensions, strings.ToLower(path.Ext(name))))
 }
 
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // inboxFile is one version of a file in an inbox.
 type inboxFile struct {
 	// path starts at the device's directory.
-	path           string
-	info           fs.FileInfo
+	path string
+	info fs.FileInfo
+	// unchangedSince and firstScanIndex tell when this version was first seen.
 	unchangedSince time.Time
+	firstScanIndex uint64
 	isTruncated    bool
 }
 
 // parseClaim returns the original path below the inbox. claimID is empty before the claim.
-func (f *inboxFile) parseClaim() (name, claimID string) {
-	directory, base := path.Split(strings.TrimPrefix(f.path, inboxName+"/"))
+func parseClaim(filePath string) (name, claimID string) {
+	directory, base := path.Split(strings.TrimPrefix(filePath, inboxName+"/"))
 	if match := claimPattern.FindStringSubmatch(base); match != nil {
 		return directory + match[2], match[1]
 	}
@@ -60,63 +66,74 @@ func (f *inboxFile) parseClaim() (name, claimID string) {
 }
 
 func (f *inboxFile) getName() string {
-	name, _ := f.parseClaim()
+	name, _ := parseClaim(f.path)
 	return name
+}
+
+func openInput(root *os.Root, filePath string) (*os.File, error) {
+	return root.OpenFile(filePath, os.O_RDONLY|syscall.O_NONBLOCK, 0) // It may be a FIFO by now.
+}
+
+// requireUnchanged returns errStillWritten unless file has no known writer, and filePath is that file in the version of expected.
+func requireUnchanged(root *os.Root, filePath string, file *os.File, expected fs.FileInfo) error {
+	if err := checkWriters(file); errors.Is(err, errStillWritten) {
+		return err
+	}
+	opened, openedError := file.Stat()
+	named, namedError := root.Lstat(filePath)
+	if err := errors.Join(openedError, namedError); err != nil {
+		return err
+	} else if !isSameVersion(expected, opened) || !isSameVersion(expected, named) {
+		return errStillWritten
+	}
+	return nil
 }
 
 // claim syncs a complete file, and renames it so that the device can use its name again. The content is nil if no kernel takes that size.
 func (f *inboxFile) claim(root *os.Root) (content []byte, _ error) {
-	file, err := root.OpenFile(f.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // It may be a FIFO by now.
+	file, err := openInput(root, f.path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if hasWriter(file) {
-		return nil, errStillWritten
+	if err := requireUnchanged(root, f.path, file, f.info); err != nil {
+		return nil, err
 	}
 	if f.info.Size() <= kernel.MaxInputBytes {
 		content = make([]byte, f.info.Size())
 		_, err = io.ReadFull(file, content)
 	}
-	if info, statError := file.Stat(); statError != nil || !isSameVersion(f.info, info) {
-		return nil, errors.Join(errStillWritten, statError)
-	} else if err != nil {
-		return nil, err
+	_, claimID := parseClaim(f.path)
+	if err == nil && claimID == "" {
+		err = file.Sync()
 	}
-	if f.isTruncated = content != nil && isTruncated(content); f.isTruncated {
+	if err := cmp.Or(requireUnchanged(root, f.path, file, f.info), err); err != nil {
+		return nil, err
+	} else if f.isTruncated = content != nil && isTruncated(content); f.isTruncated {
 		return nil, errTruncated
-	} else if _, claimID := f.parseClaim(); claimID != "" {
+	} else if claimID != "" {
 		return content, nil
-	}
-	claimedPath := path.Join(path.Dir(f.path), fmt.Sprintf(".tallyport-%08x-%s", rand.Uint32(), path.Base(f.path)))
-	if err := file.Sync(); err != nil {
-		return nil, err
-	} else if err := root.Rename(f.path, claimedPath); err != nil {
+	} else if err := f.renameToClaim(root); err != nil {
 		return nil, err
 	}
-	f.path = claimedPath
-	return content, syncDirectories(root, path.Dir(claimedPath))
+	// A writer may have opened or replaced the file just before the rename. The claimed file is then a later scan's input.
+	if err := requireUnchanged(root, f.path, file, f.info); err != nil {
+		return nil, err
+	}
+	return content, syncDirectories(root, path.Dir(f.path))
 }
 
-// isTruncated recognizes what an interrupted upload leaves: nothing, or the start of a PNG or a JPEG.
-func isTruncated(content []byte) bool {
-	const pngSignature, pngEnd, jpegSignature, jpegEnd, jpegScanMarker = "\x89PNG\r\n\x1a\n", "IEND\xae\x42\x60\x82", "\xff\xd8\xff", "\xff\xd9", 0xda
-	switch start := string(content[:min(len(content), len(pngSignature))]); {
-	case strings.HasPrefix(pngSignature, start):
-		return !bytes.Contains(content, []byte(pngEnd))
-	case !strings.HasPrefix(jpegSignature, start[:min(len(start), len(jpegSignature))]):
-		return false
-	}
-	// A thumbnail has an end marker too, so skip the segments before the first scan.
-	rest := content[min(len(content), 2):]
-	for len(rest) >= 4 && rest[0] == 0xff && rest[1] != jpegScanMarker {
-		if rest[1] == 0xff { // A fill byte.
-			rest = rest[1:]
-		} else {
-			rest = rest[min(len(rest), 2+int(binary.BigEndian.Uint16(rest[2:]))):]
+func (f *inboxFile) renameToClaim(root *os.Root) error {
+	for {
+		claimedPath := path.Join(path.Dir(f.path), fmt.Sprintf(".tallyport-%08x-%s", rand.Uint32(), path.Base(f.path)))
+		if _, err := root.Lstat(claimedPath); err == nil {
+			continue
+		} else if err := root.Rename(f.path, claimedPath); err != nil {
+			return err
 		}
+		f.path = claimedPath
+		return nil
 	}
-	return !bytes.Contains(rest, []byte(jpegEnd))
 }
 
 // syncDirectories syncs directory and its parents within root.
@@ -133,61 +150,4 @@ func syncDirectories(root *os.Root, directory string) error {
 			return nil
 		}
 	}
-}
-
-// publishResult writes content to the results, and then deletes the claimed file or moves it to the failed ones. It replaces no
-// file of another job: a name that is in use gets the claim's ID.
-func (b *inbox) publishResult(root *os.Root, file *inboxFile, content []byte, isCertified bool) error {
-	name, claimID := file.parseClaim()
-	directory := path.Join(resultsName, path.Dir(name))
-	temporaryPath := path.Join(directory, ".tallyport-"+claimID+".tmp")
-	if err := writeSyncedFile(root, temporaryPath, content); err != nil {
-		return err
-	}
-	b.mutex.Lock()
-	resultPath := path.Join(resultsName, name+".json")
-	if isOtherFile(root, resultPath, content) {
-		resultPath = path.Join(resultsName, name+"."+claimID+".json")
-	}
-	err := root.Rename(temporaryPath, resultPath)
-	b.mutex.Unlock()
-	if err = errors.Join(err, syncDirectories(root, directory)); err != nil {
-		return err
-	}
-	// A writer that has resumed has made a new input of the claimed file.
-	if info, err := root.Lstat(file.path); err != nil || !isSameVersion(file.info, info) {
-		return nil
-	} else if isCertified {
-		return root.Remove(file.path)
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	failedPath := path.Join(failedName, name)
-	if _, err := root.Lstat(failedPath); err == nil {
-		failedPath += "." + claimID
-	}
-	return errors.Join(root.MkdirAll(path.Dir(failedPath), 0o777), root.Rename(file.path, failedPath))
-}
-
-// isOtherFile reports whether filePath exists without having content.
-func isOtherFile(root *os.Root, filePath string, content []byte) bool {
-	info, err := root.Lstat(filePath)
-	if err != nil || !info.Mode().IsRegular() || info.Size() != int64(len(content)) {
-		return !errors.Is(err, fs.ErrNotExist)
-	}
-	existing, err := root.ReadFile(filePath)
-	return err != nil || !bytes.Equal(existing, content)
-}
-
-// writeSyncedFile leaves the permissions to the umask, since the device's user must read and delete results.
-func writeSyncedFile(root *os.Root, filePath string, content []byte) error {
-	if err := root.MkdirAll(path.Dir(filePath), 0o777); err != nil {
-		return err
-	}
-	file, err := root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NONBLOCK, 0o666)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -163,7 +163,7 @@ func (s *mqttSource) acceptMessage(deviceName, optionText string, message *paho.
 	if request.origin = fmt.Sprint(message.PacketID, " ", optionText); message.QoS == 0 {
 		request.origin = rand.Text()
 	}
-	job, err := s.acceptJob(s.ctx, device, request, bytes.NewReader(message.Payload), int64(len(message.Payload)))
+	job, err := s.acceptJob(s.ctx, device, &request, bytes.NewReader(message.Payload), int64(len(message.Payload)))
 	return job, request.key, err
 }
 

@@ -43,6 +43,8 @@ type jobRequest struct {
 	// origin is empty unless the source repeats its requests after a crash, in order. It replaces an absent key:
 	// requests with the same origin and content get the same key.
 	origin string
+	// inputDigest is set by acceptJob.
+	inputDigest record.Digest
 }
 
 // parseOptions reads URL query text that has each of names at most once, and no other.
@@ -150,7 +152,7 @@ func (r *jobRequest) computeFingerprint(inputDigest record.Digest) record.Digest
 
 // acceptJob checks request, reads its input, and has the results and the duties of outbox.Outbox.Accept.
 // inputBytes is negative if the length of source is unknown.
-func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequest, source io.Reader, inputBytes int64) (*outbox.Job, error) {
+func (g *gateway) acceptJob(ctx context.Context, device *Device, request *jobRequest, source io.Reader, inputBytes int64) (*outbox.Job, error) {
 	job := request.job
 	job.Kernel, job.Reference = cmp.Or(job.Kernel, device.Kernel), cmp.Or(job.Reference, device.Reference)
 	if job.Kernel == device.Kernel {
@@ -166,11 +168,11 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request jobRequ
 	if err != nil {
 		return nil, newRequestError("%w", err)
 	}
-	input, err := g.readInput(&request, kernel, source, inputBytes)
+	input, err := g.readInput(request, kernel, source, inputBytes)
 	if err != nil {
 		return nil, err
 	}
-	if job.CaptureTime.IsZero() {
+	if request.inputDigest = input.Digest; job.CaptureTime.IsZero() {
 		job.CaptureTime = time.Now()
 	}
 	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts}

@@ -4,4 +4,4 @@ package gateway
 
 import "os"
 
-func hasWriter(*os.File) bool { return false }
+func checkWriters(*os.File) error { return errWritersUnknown }

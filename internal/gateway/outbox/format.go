@@ -21,6 +21,7 @@ import (
 //	"k" DEVICE "/" KEY   the INDEX of a Result
 //	"s" DEVICE           a sequence that a recent job of the device had, in 8 bytes
 //	"d" INDEX            the label of a job whose result awaits its delivery
+//	"f" INDEX PATH       a claimRecord; a program that ignores these finds the same jobs by their files
 const formatVersion = "1"
 
 const (
@@ -30,6 +31,7 @@ const (
 	prefixKey      = 'k'
 	prefixSequence = 's'
 	prefixDelivery = 'd'
+	prefixClaim    = 'f'
 )
 
 const (

@@ -231,7 +231,14 @@ func (s *store) findLastResultIndex() (index uint64, _ error) {
 }
 
 // removeResultsBefore deletes results in order of their index, up to the first that ended at or after limitMs.
+// It keeps those that await their delivery.
 func (s *store) removeResultsBefore(ctx context.Context, limitMs int64) error {
+	undelivered := map[uint64]bool{}
+	for _, prefix := range []byte{prefixDelivery, prefixClaim} {
+		if err := s.scanRecords(prefix, func(index uint64, _ []byte) (bool, error) { undelivered[index] = true; return true, nil }); err != nil {
+			return err
+		}
+	}
 	var keys [][]byte
 	removeKeys := func() error {
 		defer func() { keys = keys[:0] }()
@@ -243,7 +250,9 @@ func (s *store) removeResultsBefore(ctx context.Context, limitMs int64) error {
 	}
 	err := s.scanRecords(prefixResult, func(index uint64, value []byte) (bool, error) {
 		var result Result
-		if err := codec.Decode(value, &result); err != nil || result.endedAtMs >= limitMs {
+		if undelivered[index] {
+			return true, nil
+		} else if err := codec.Decode(value, &result); err != nil || result.endedAtMs >= limitMs {
 			return false, err
 		}
 		if keys = append(keys, encodeIndexKey(prefixResult, index), encodeLookupKey(result.device, result.key)); len(keys) < maxExpiryBatchCount {
