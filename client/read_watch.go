@@ -1,17 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kaldmark-port/tallyport/internal/feed"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1"
 	"github.com/kaldmark-port/tallyport/internal/gen/devicev1/devicev1connect"
-	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -110,24 +112,45 @@ func (c *Client) newFeedConfig(ctx context.Context, identity Identity, options W
 	return config, err
 }
 
-// findLogEnd waits for the median height of a quorum, which two liars cannot raise.
+// findLogEnd returns a position that an honest seat had reached when the first seats answered. It waits for
+// feed.ConfirmationCount seats. Their third highest height is one that two liars cannot raise, nor lower if five answer.
 func (c *Client) findLogEnd(ctx context.Context) (feed.Position, error) {
-	for {
-		if status, err := c.GetStatus(ctx); err == nil {
-			answerCount := 0
-			for _, owner := range status.Owners {
-				if owner.Reachable {
-					answerCount++
-				}
-			}
-			if answerCount >= record.Quorum {
-				return feed.Position{Height: status.Height + 1}, nil
-			}
-		}
-		if !precisetimer.SleepUnlessCanceled(ctx, feed.HeartbeatInterval) {
-			return feed.Position{}, context.Cause(ctx)
-		}
+	question := poll[uint64]{seats: c.listSeats(0), isFinal: func(uint64) bool { return true }}
+	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (uint64, error) {
+		response, err := seat.GetStatus(ctx, new(devicev1.GetStatusRequest))
+		return response.GetStatus().GetHeight(), err
 	}
+	warning := time.AfterFunc(partialGrace, func() {
+		c.options.Logger.Warn("the feed waits for seats to state the end of the log", "needed", feed.ConfirmationCount)
+	})
+	defer warning.Stop()
+	var firstAnswerTime time.Time
+	var firstHeights []uint64 // A later answer may cover results that have followed the call.
+	replies, err := question.run(ctx, c, func(replies []reply[uint64]) time.Duration {
+		heights := listValues(replies)
+		if len(firstHeights) == 0 {
+			firstAnswerTime = time.Now()
+		}
+		if time.Since(firstAnswerTime) <= minorityGrace {
+			firstHeights = heights
+		}
+		switch {
+		case len(heights) >= record.Quorum:
+			return noGrace
+		case len(heights) >= feed.ConfirmationCount:
+			return minorityGrace
+		}
+		return unlimitedGrace
+	})
+	if err != nil || ctx.Err() != nil {
+		return feed.Position{}, cmp.Or(err, context.Cause(ctx))
+	}
+	return feed.Position{Height: min(findConfirmedHeight(firstHeights), findConfirmedHeight(listValues(replies))) + 1}, nil
+}
+
+// findConfirmedHeight returns the height that feed.ConfirmationCount of heights reach, or the lowest of fewer.
+func findConfirmedHeight(heights []uint64) uint64 {
+	return slices.Sorted(slices.Values(heights))[max(len(heights)-feed.ConfirmationCount, 0)]
 }
 
 func (c *Client) convertBatch(batch feed.Batch) *ResultBatch {

@@ -22,7 +22,9 @@ type confirmedRange struct {
 	statement
 	// isConfirmedBy holds the seats that have stated its last locator.
 	isConfirmedBy [record.OwnerCount]bool
-	err           error
+	// skipsPruned is true if the feed may still start after next.
+	skipsPruned bool
+	err         error
 }
 
 // witness is the stream of positions from one seat.
@@ -121,13 +123,13 @@ func (c *confirmer) runMerge(ctx context.Context, ranges chan<- confirmedRange) 
 		failures, start := c.listFailures(), c.cursor
 		confirmed := c.mergeStatements()
 		if c.cursor != start {
-			c.blockedSince, c.skipsPruned = time.Time{}, c.skipsPruned && len(confirmed.locators) == 0
+			c.blockedSince, c.skipsPruned = time.Time{}, false
 		} else {
 			confirmed.err = c.assessFailures(failures)
 		}
 		c.sharedCursor.Store(new(c.cursor))
 		if len(confirmed.locators) > 0 || confirmed.err != nil || c.cursor != sentCursor && time.Since(sendTime) >= HeartbeatInterval {
-			if confirmed.next = c.cursor; sendUnlessCanceled(ctx, ranges, confirmed) != nil || confirmed.err != nil {
+			if confirmed.next, confirmed.skipsPruned = c.cursor, c.skipsPruned; sendUnlessCanceled(ctx, ranges, confirmed) != nil || confirmed.err != nil {
 				return
 			}
 			sentCursor, sendTime = c.cursor, time.Now()

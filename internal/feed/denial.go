@@ -32,6 +32,7 @@ func (e *DenialError) Error() string {
 
 // streamFailure is the end of one seat's stream.
 type streamFailure struct {
+	seat record.Owner
 	err  error
 	code connect.Code
 	// resume is set for connect.CodeOutOfRange.
@@ -39,7 +40,7 @@ type streamFailure struct {
 }
 
 func newStreamFailure(m *manifest.Manifest, seat record.Owner, err error) *streamFailure {
-	failure := &streamFailure{err: fmt.Errorf("seat %s: %.400q", m.Owners[seat].Name, err.Error()), code: connect.CodeOf(err)}
+	failure := &streamFailure{seat: seat, err: fmt.Errorf("seat %s: %.400q", m.Owners[seat].Name, err.Error()), code: connect.CodeOf(err)}
 	if callError, ok := errors.AsType[*connect.Error](err); ok && failure.code == connect.CodeOutOfRange {
 		failure.resume, _ = ParseCursor(m.ID(), callError.Meta().Get(ResumeCursorHeader)) // The zero position denies nothing.
 	}
@@ -73,8 +74,23 @@ func (c *confirmer) findDenial(failures []*streamFailure, seatCount int) *Denial
 	return nil
 }
 
+// hasPrunedSinceStart reports whether ConfirmationCount seats now resume later than they first did. The results that they have
+// pruned since then belong to the feed, although it has had no confirmation if it started at the end of an idle log.
+func (c *confirmer) hasPrunedSinceStart(failures []*streamFailure) bool {
+	laterCount := 0
+	for _, failure := range failures {
+		if first := &c.firstResumes[failure.seat]; *first == (Position{}) {
+			*first = failure.resume
+		} else if first.IsBefore(failure.resume) {
+			laterCount++
+		}
+	}
+	return laterCount >= ConfirmationCount
+}
+
 // assessFailures is called while the cursor cannot advance. It returns the error that ends the feed, or nil.
 func (c *confirmer) assessFailures(failures []*streamFailure) error {
+	c.skipsPruned = c.skipsPruned && !c.hasPrunedSinceStart(failures)
 	// The log is never idle at a pruned position. Elsewhere, the cursor may rest while enough streams are open.
 	denial, openCount := c.findDenial(failures, ConfirmationCount), record.OwnerCount-len(failures)
 	if openCount >= ConfirmationCount && (denial == nil || denial.Code != connect.CodeOutOfRange) {

@@ -62,7 +62,7 @@ type Config struct {
 	Logger   *slog.Logger
 	Filter   Filter
 	Start    Position
-	// SkipsPruned starts after the pruned positions that follow Start, instead of failing.
+	// SkipsPruned starts after the pruned positions that follow Start, instead of failing. It ends with the first confirmation.
 	SkipsPruned bool
 }
 
@@ -81,6 +81,8 @@ type follower struct {
 	sources      sourceSelector
 	lieWarnings  [record.OwnerCount]rate.Sometimes
 	waitWarnings rate.Sometimes
+	// firstResumes has the position at which each seat first offered to resume, or zero. Only the confirmer's goroutine uses it.
+	firstResumes [record.OwnerCount]Position
 }
 
 // Follow passes batches to consume until that returns false. Its error is a *DenialError, or that of ctx.
@@ -137,7 +139,11 @@ func (f *follower) runSession(ctx context.Context, consume func(Batch) bool) err
 		} else if len(ranges) == cap(ranges) && len(certificates) == MaxPageResults {
 			witnesses.reduceWitnesses(proofs.source.seat)
 		}
-		f.Start, f.SkipsPruned = confirmed.next, f.SkipsPruned && len(certificates) == 0
+		// A consumer that fails at its first result needs a cursor too, or its next start would skip what is pruned by then.
+		if f.SkipsPruned && f.Start == Origin && len(certificates) > 0 && !consume(Batch{Next: f.Start}) {
+			return nil
+		}
+		f.Start, f.SkipsPruned = confirmed.next, confirmed.skipsPruned
 		if !consume(Batch{certificates, confirmed.next}) {
 			return nil
 		}

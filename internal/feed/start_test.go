@@ -1,0 +1,80 @@
+package feed_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/feed"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+func TestFeedWithoutACursorReportsPruningAfterItsStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.appendEntries(getTestLog()[0])
+		require.Empty(t, listExpected(getTestLog()[:1], client.WatchOptions{}))
+		feedError := make(chan error)
+		go func() {
+			_, err := f.watchResults(reader, client.WatchOptions{}, math.MaxInt, time.Minute)
+			feedError <- err
+		}()
+		time.Sleep(3 * time.Second)
+		f.setLinks(testnetwork.Link{Down: true}, allOwners...)
+		f.appendEntries(getTestLog()[1:prunedCount]...)
+		f.pruneLedgers(getTestLog()[prunedCount:], allOwners...)
+		f.setLinks(testnetwork.Link{}, allOwners...)
+		require.ErrorAs(t, <-feedError, new(*client.PrunedError))
+	})
+}
+
+// The seats confirm no range here, as at the end of an idle log.
+func TestFeedWithoutACursorSkipsOnlyWhatWasPrunedAtItsStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.appendEntries(getTestLog()...)
+		f.setLiars(failWith(connect.CodeOutOfRange, feed.Position{Height: prunedCount}), allOwners...)
+		time.AfterFunc(3*time.Second, func() {
+			f.setLiars(failWith(connect.CodeOutOfRange, feed.Position{Height: 2 * prunedCount}), allOwners...)
+		})
+		_, err := f.watchResults(reader, client.WatchOptions{}, math.MaxInt, time.Minute)
+		require.ErrorAs(t, err, new(*client.PrunedError))
+	})
+}
+
+func TestFeedWithoutACursorGivesOneBeforeItsFirstResult(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		assignment, outcome := newFailedJob(1, f.Manifest.ID())
+		f.appendEntries(f.NewEntry(nil, assignment, outcome))
+		for batch, err := range f.client.WatchResults(t.Context(), reader, client.WatchOptions{}) {
+			require.NoError(t, err)
+			require.Empty(t, batch.Results)
+			f.requireFeed(client.WatchOptions{Cursor: batch.Cursor}, []record.JobID{outcome.JobID}, time.Second)
+			break
+		}
+	})
+}
+
+func TestLatestCursorOmitsNothingWhileSeatsAreUnreachable(t *testing.T) {
+	for reachableCount := 1; reachableCount < record.Quorum; reachableCount++ {
+		for name, link := range map[string]testnetwork.Link{"down": {Down: true}, "paused": {Paused: true}} {
+			t.Run(fmt.Sprint(reachableCount, " seats, others ", name), func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					const startCount = 50
+					f.appendEntries(getTestLog()[:startCount]...)
+					f.setLinks(link, allOwners[reachableCount:]...)
+					time.AfterFunc(500*time.Millisecond, func() { f.appendEntries(getTestLog()[startCount:]...) })
+					time.AfterFunc(15*time.Second, func() { f.setLinks(testnetwork.Link{}, allOwners...) })
+					endedCount := len(listExpected(getTestLog()[:startCount], client.WatchOptions{}))
+					f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, listExpected(getTestLog(), client.WatchOptions{})[endedCount:], time.Minute)
+					require.Equal(t, reachableCount < feed.ConfirmationCount, strings.Contains(f.log.String(), "the feed waits for seats"))
+				})
+			})
+		}
+	}
+}
