@@ -76,3 +76,35 @@ func TestInputDenialIsRepeatedAfterTheOutcomeArrives(t *testing.T) {
 		require.Equal(t, job.Input, input)
 	})
 }
+
+func TestScopedReaderIsDeniedAnInputOnlyByASeatThatHasReachedTheJob(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		job := f.newJob()
+		request := &f.runJob(f.newDevice(f.client, 0, "camera"), job).Certificate.Request
+		reader := f.enroll(0, record.RoleReader, "insurer")
+		reader.Grant = &record.Grant{
+			ReaderKey: reader.GetPublicKey(), Kernels: []string{request.Kernel}, IncludesInputs: true, ExpiryMs: uint64(time.Now().Add(time.Hour).UnixMilli()),
+		}
+		f.Log.SetKey(reader.Principal, reader.Grant.ComputeCommitment(f.Manifest.ID()))
+		fetchInput := func(seatFaults faults) ([]byte, error) {
+			f.Seats[0].SetFaults(seatFaults)
+			return f.client.FetchInput(f.newContext(5*time.Second), reader, request)
+		}
+		lagging := faults{LacksJobs: true, StatedHeight: new(uint64)}
+		_, err := fetchInput(lagging)
+		require.ErrorAs(t, err, new(*client.RefusedError))
+
+		time.AfterFunc(time.Second, func() { f.Seats[0].SetFaults(faults{KeptInput: job.Input}) })
+		input, err := fetchInput(lagging)
+		require.NoError(t, err)
+		require.Equal(t, job.Input, input)
+
+		for _, current := range []faults{{InputError: keptinput.ErrNotKept}, {LacksJobs: true}} {
+			_, err = fetchInput(current)
+			require.ErrorIs(t, err, client.ErrInputNotKept)
+		}
+		f.Log.Prune()
+		_, err = fetchInput(faults{})
+		require.ErrorIs(t, err, client.ErrInputNotKept)
+	})
+}

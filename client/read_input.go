@@ -15,6 +15,9 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// errJobNotShown is a seat's "not found" to a scoped reader, which stands for a pruned job and for one that the seat has yet to apply.
+var errJobNotShown = errors.New("the owner's seat does not show the job")
+
 // FetchInput returns the input of request, if the workers of reader's owner have kept it. It checks the
 // size and the digest, so take request from a verified ack or certificate. Its errors include
 // ErrInputNotKept, ErrUnauthorized, ErrInvalidProof, and a *RefusedError if ctx ends while the owner's
@@ -36,13 +39,14 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
+	var ackHeight uint64
 	question := poll[[]byte]{identity: &reader, hasLongResponses: true, ask: func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) ([]byte, error) {
 		input, err := receiveInput(ctx, seat, message, request)
 		if connect.CodeOf(err) != connect.CodeNotFound || codec.Validate(&request.JobID) != nil {
 			return input, err
 		}
 		// A denial counts only if the seat had applied the job's outcome before it queried the workers.
-		if err := c.checkJobEnded(ctx, seat, request.JobID, reader.Grant != nil); err != nil {
+		if err := c.checkJobEnded(ctx, seat, request.JobID, reader.Grant != nil, ackHeight); err != nil {
 			return nil, err
 		}
 		return receiveInput(ctx, seat, message, request)
@@ -50,6 +54,13 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 	refusal := &RefusedError{RetryAfter: unreachableRetryAfter, Reason: "the input did not arrive in time"}
 	for {
 		answer := question.askSeat(ctx, c, reader.Principal.Owner, false)
+		if errors.Is(answer.err, errJobNotShown) {
+			var state *JobState
+			if state, answer.err = c.GetJob(ctx, reader, request.JobID, ReadOptions{}); answer.err == nil {
+				ackHeight = state.getAckHeight()
+				continue
+			}
+		}
 		switch {
 		case errors.Is(answer.err, ErrNotFound):
 			return nil, fmt.Errorf("%w: %s", ErrInputNotKept, getSeatText(answer.err))
@@ -69,14 +80,25 @@ func (c *Client) FetchInput(ctx context.Context, reader Identity, request *recor
 
 // checkJobEnded returns nil if seat has the outcome of job id, or has archived it. Until then, the workers of
 // that seat may not know that they are to keep the input. It verifies no proof, since the denial has none either.
-// With isScoped, the seat reports an archived job as not found, and that is the result.
-func (c *Client) checkJobEnded(ctx context.Context, seat devicev1connect.DeviceServiceClient, id record.JobID, isScoped bool) error {
+// With isScoped, the seat reports an archived job as not found, which is the result once the seat has reached ackHeight.
+// If ackHeight is 0, the result is errJobNotShown instead.
+func (c *Client) checkJobEnded(ctx context.Context, seat devicev1connect.DeviceServiceClient, id record.JobID, isScoped bool, ackHeight uint64) error {
+	lagRefusal := &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the owner's seat does not have the job's outcome yet"}
+	if ackHeight > 0 {
+		if response, err := seat.GetStatus(ctx, new(devicev1.GetStatusRequest)); err != nil {
+			return err
+		} else if response.GetStatus().GetHeight() < ackHeight {
+			return lagRefusal
+		}
+	}
 	response, err := seat.GetJob(ctx, &devicev1.GetJobRequest{JobId: c.GetManifest().FormatJobID(id)})
 	switch code := connect.CodeOf(err); {
 	case code == connect.CodeOutOfRange:
 		return nil
 	case code == connect.CodeNotFound && !isScoped, err == nil && response.GetJob().GetStatus() == "open":
-		return &RefusedError{RetryAfter: defaultRetryAfter, Reason: "the owner's seat does not have the job's outcome yet"}
+		return lagRefusal
+	case code == connect.CodeNotFound && ackHeight == 0:
+		return errJobNotShown
 	}
 	return err
 }

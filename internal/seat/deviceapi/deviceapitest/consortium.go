@@ -102,6 +102,8 @@ type Faults struct {
 	RewriteAnswers func([]deviceprotocol.Answer) []deviceprotocol.Answer
 	// StatedHead, if not 0, is the sequence that the seat claims for every device.
 	StatedHead uint64
+	// StatedHeight, if set, is the height in the status of a ready seat.
+	StatedHeight *uint64
 	// StatedRelays, if set, is what the seat lists for every owner.
 	StatedRelays []record.Endpoint
 	// EpochProofs, if set, has the epoch proofs that the seat offers.
@@ -238,11 +240,11 @@ func (s *Seat) GetStatus() *devicev1.Status {
 	}
 	s.log.mutex.RLock()
 	defer s.log.mutex.RUnlock()
-	clockMs := uint64(time.Now().UnixMilli())
+	clockMs, height := uint64(time.Now().UnixMilli()), *cmp.Or(s.getFaults().StatedHeight, &s.log.height)
 	if s.getFaults().Stalled {
 		return &devicev1.Status{Phase: "stalled", ClockMs: clockMs, AppliedHeight: s.log.getAppliedHeightLocked()}
 	}
-	return &devicev1.Status{Ready: true, Phase: "ready", ClockMs: clockMs, Height: s.log.height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
+	return &devicev1.Status{Ready: true, Phase: "ready", ClockMs: clockMs, Height: height, AppliedHeight: s.log.getAppliedHeightLocked(), Owners: []*devicev1.OwnerStatus{{WorkersUp: 1}}}
 }
 
 // Worker implements upload.Handler.
