@@ -12,7 +12,10 @@ import { encodeCommittee, encodeWorker, verifyWorkerVote } from "./workervote.js
 
 /** @typedef {import("./bytes.js").Bytes} Bytes */
 /** @typedef {import("./epochs.js").Epoch} Manifest */
-/** @typedef {ReturnType<typeof decodeCertificate>} Certificate */
+/**
+ * @typedef {ReturnType<typeof decodeCertificate> & {matched_input_names?: string[]}} Certificate
+ * `matched_input_names` is not in the file. It has the named inputs that equal the bytes given to verifyInput, if there are any.
+ */
 
 /** The statuses in the order of their codes, which start at 1. */
 const STATUSES = /** @type {const} */ ([
@@ -118,16 +121,19 @@ export function getPosition({ checkpoint, ack }) {
 }
 
 /**
- * Verifies that the certificate's job ran on these bytes, as its input or as one of its named inputs.
+ * Verifies that the certificate's job ran on these bytes, as its input or as one of its named inputs, and sets matched_input_names.
  * @param {Certificate} certificate
  * @param {Bytes} input
  */
-export async function verifyInput({ request }, input) {
-  const digest = await computeDigest(input);
+export async function verifyInput(certificate, input) {
+  const [{ request }, digest] = [certificate, await computeDigest(input)];
+  /** @param {{bytes: number, sha256: Bytes}} expected */
+  const isMatch = ({ bytes, sha256 }) => input.length === bytes && areBytesEqual(digest, sha256);
+  const names = (request.named_inputs ?? []).filter(isMatch).map(({ name }) => name);
   requireCondition(
-    [{ bytes: request.input_bytes, sha256: request.input_sha256 }, ...(request.named_inputs ?? [])]
-      .some(({ bytes, sha256 }) => input.length === bytes && areBytesEqual(digest, sha256)),
+    names.length > 0 || isMatch({ bytes: request.input_bytes, sha256: request.input_sha256 }),
     `the input is not the job's: it has ${input.length} bytes with SHA-256 ${encodeHex(digest)}, ` +
       `expected ${request.input_bytes} bytes with SHA-256 ${encodeHex(request.input_sha256)}`,
   );
+  if (names.length > 0) certificate.matched_input_names = names;
 }

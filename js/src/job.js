@@ -41,6 +41,14 @@ function getTypeName(value) {
 }
 
 /**
+ * Reports whether an object lists this name before the others, and in numeric order.
+ * @param {string} name
+ */
+function isArrayIndex(name) {
+  return String(Number(name) >>> 0) === name;
+}
+
+/**
  * Checks the fields of job, and returns a copy that later changes to the caller's buffer do not affect.
  * A misspelled field is an error, since it would otherwise be neither sent nor compared.
  * @param {Job} job
@@ -55,6 +63,8 @@ export async function copyJob({ input, ...fields }) {
   if (!fields.kernel) throw new TypeError("job.kernel is missing");
   const entries = input instanceof Map ? [...input] : getTypeName(input) === "Object" ? Object.entries(input) : [];
   if (entries.length === 0) return { ...fields, input: await copyContent(input, "job.input") };
+  const indexName = entries.length > 1 && !(input instanceof Map) && entries.find(([name]) => isArrayIndex(name))?.[0];
+  if (indexName) throw new TypeError(`job.input is an object with the integer name "${indexName}", so JavaScript does not keep the order of its names; use a Map`);
   const copies = entries.map(async ([name, content]) => {
     if (!/^[A-Za-z0-9][\w.-]{0,63}$/.test(name)) throw new TypeError(`job.input has the name "${name}", expected 1 to 64 letters, digits, dots, dashes and underscores`);
     return /** @type {const} */ ([name, await copyContent(content, `job.input.${name}`)]);

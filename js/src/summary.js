@@ -71,7 +71,7 @@ function summarizeCertificate(certificate, isInputChecked) {
     const proven = `The kernel ${request.kernel} gave an output for the input with the SHA-256 below. This file lacks the key to its parameters and output.`;
     return { verdict: "certified", title: "Valid certificate of a sealed job", proven, notProven, facts };
   }
-  const checkedInput = request.named_inputs ? "an input that includes the bytes of your file" : "the bytes of your input file";
+  const checkedInput = certificate.matched_input_names ? `named inputs that include your file as ${formatMatchedInputs(certificate)}` : "the bytes of your input file";
   const input = isInputChecked ? checkedInput : "the input with the SHA-256 below";
   const parameters =
     request.parameters === "" ? "its default parameters" : `the parameters ${escapeUnprintable(JSON.stringify(request.parameters))}`;
@@ -99,7 +99,7 @@ function listCertificateFacts(certificate, isInputChecked) {
     ["Output", output],
     ["Kernel", `${request.kernel} version ${request.kernel_version}, cost ${request.cost_ms} ms`],
     ["Parameters", escapeBackslashes(request.parameters)],
-    ["Input", `${request.input_bytes} bytes; ${isInputChecked ? "your file matches" : "no file was compared"}`],
+    ["Input", `${request.input_bytes} bytes; ${isInputChecked ? describeMatch(certificate) : "no file was compared"}`],
     ["Input SHA-256", encodeHex(request.input_sha256)],
     ["Named inputs", (request.named_inputs ?? []).map(({ name, sha256 }) => `${name} ${encodeHex(sha256)}`).join(", ")],
     ["Claimed reference", escapeBackslashes(request.reference)],
@@ -109,6 +109,17 @@ function listCertificateFacts(certificate, isInputChecked) {
     [checkpoint ? "Log signed by" : "Endorsed by", (checkpoint?.signatures ?? endorsements ?? []).map((signed) => signed.owner).join(", ")],
   ];
   return facts.filter(([, value]) => value !== "");
+}
+
+/** @param {import("./certificate.js").Certificate} certificate */
+function formatMatchedInputs({ matched_input_names: names = [] }) {
+  return `the ${names.length > 1 ? "identical inputs" : "input"} ${names.map((name) => `"${name}"`).join(" and ")}`;
+}
+
+/** @param {import("./certificate.js").Certificate} certificate */
+function describeMatch(certificate) {
+  const matched = certificate.request.named_inputs?.find(({ name }) => certificate.matched_input_names?.includes(name));
+  return matched ? `your file matches only ${formatMatchedInputs(certificate)}, of ${matched.bytes} bytes` : "your file matches";
 }
 
 /**

@@ -87,6 +87,13 @@ test("the page judges a file as it is now", async (t) => {
   assert.match(await readResult(page, /^Could not verify/), /has changed/);
 });
 
+test("the page states which named input a file is", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  await page.setInputFiles("#input", { name: "header.csv", mimeType: "text/csv", buffer: readFileSync(getVectorPath("input.csv")).subarray(17) });
+  await dropVectors(page, ["valid/worker-votes-named-inputs.json", "consortium.toml"]);
+  assert.match(await readResult(page, /^Valid certificate$/), /your file matches only the input "rows", of 25 bytes/);
+});
+
 test("the page takes dropped files and states what is proven", async (t) => {
   const { page, problems } = await openPage(t, PAGE_URL.href);
   await dropVectors(page, ["input.csv", "valid/certificate.json", "consortium.toml"]);

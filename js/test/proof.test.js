@@ -3,7 +3,7 @@ import { readdirSync } from "node:fs";
 import { test } from "node:test";
 import { encodeHex } from "../src/bytes.js";
 import { decodeCertificate, encodeOutcome } from "../src/certificate.js";
-import { VerificationError, summarizeProof, verifyProof } from "../src/index.js";
+import { VerificationError, summarizeProof, verifyJob, verifyProof } from "../src/index.js";
 import { parseJSON } from "../src/json.js";
 import { encodeManifest } from "../src/manifest.js";
 import { computeDigest, hashLeaf } from "../src/merkle.js";
@@ -91,6 +91,31 @@ test("verifies each named input alone", async () => {
   const rows = new Uint8Array(input.subarray(input.indexOf(10) + 1));
   await verifyProof(manifest, content, rows);
   await assert.rejects(verifyProof(manifest, content, rows.slice(1)), /not the job's/);
+});
+
+test("states which named input a file is", async () => {
+  const [content, input] = [readVector("valid/worker-votes-named-inputs.json"), readVector("input.csv")];
+  /** @type {[import("../src/bytes.js").Bytes, string, RegExp][]} */
+  const cases = [
+    [input.slice(0, 17), '42 bytes; your file matches only the input "header", of 17 bytes', /your file as the input "header",/],
+    [input.slice(17), '42 bytes; your file matches only the input "rows", of 25 bytes', /your file as the input "rows",/],
+    [input, "42 bytes; your file matches", /for the bytes of your input file,/],
+  ];
+  for (const [file, expectedFact, expectedSentence] of cases) {
+    const { proven, facts } = summarizeProof(manifest, await verifyProof(manifest, content, file), { isInputChecked: true });
+    assert.equal(new Map(facts).get("Input"), expectedFact);
+    assert.match(proven, expectedSentence);
+  }
+});
+
+test("rejects an object of named inputs whose order JavaScript does not keep", async () => {
+  const [proof, content] = [await verifyProof(manifest, readVector("valid/worker-votes-named-inputs.json")), new Uint8Array(1)];
+  for (const input of [{ 2: content, 1: content }, { front: content, 0: content }]) {
+    await assert.rejects(verifyJob(proof, { input: /** @type {{}} */ (input), kernel: "sides" }), { name: "TypeError", message: /use a Map/ });
+  }
+  for (const input of [new Map([["2", content], ["1", content]]), { 1: content }, { "02": content, "01": content }]) {
+    await assert.rejects(verifyJob(proof, { input: /** @type {{}} */ (input), kernel: "sides" }), /for another job/);
+  }
 });
 
 test("claims no output for a sealed job without its key", async () => {
