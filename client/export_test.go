@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // The uptime follows the clock of testing/synctest.
@@ -48,6 +49,13 @@ func (d *Device) ShiftQueueTimes(uptime, wallClock time.Duration) error {
 		entry.queuedAt.uptimeMs += uint64(uptime.Milliseconds())
 		entry.queuedAt.unixMs += uint64(wallClock.Milliseconds())
 	})
+}
+
+// WriteAckReport stores ack as another process's report of the job.
+func (h *Handle) WriteAckReport(ack *record.Ack) {
+	report := jobReport{requestDigest: h.digest}
+	report.addEvent(Event{Kind: EventAck, Ack: ack})
+	h.device.directory.writeUnsyncedFile(formatJobPath(h.device.directory.path, h.localID, reportExtension), &report)
 }
 
 // FileSystem is the interface through which a device changes its directory.

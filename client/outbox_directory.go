@@ -164,7 +164,7 @@ func (o *outboxDirectory) removeLeftovers(stored *outbox) {
 		case file.Name() == stateFileName || strings.HasPrefix(file.Name(), stagingPrefix):
 		case extension == inputExtension:
 			_ = o.runIfNotOpen(localID, func() error { return o.keepInput(localID, nil) })
-		case extension != temporaryExtension || !o.isClaimedByOther(localID):
+		case extension != temporaryExtension && extension != reportExtension || !o.isClaimedByOther(localID): // stored may be outdated.
 			_ = os.Remove(filepath.Join(o.path, file.Name()))
 		}
 	}

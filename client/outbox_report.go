@@ -1,13 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -15,7 +20,7 @@ import (
 
 const reportExtension = ".report"
 
-// jobReport is what the sender knows about one request. Its file is not synced: without it, the request is only sent again.
+// jobReport is what the sender knows about one request. Its file is not synced: the sender restores it, or sends the request again.
 type jobReport struct {
 	requestDigest record.Digest
 	uploadedBytes uint32
@@ -75,6 +80,49 @@ func (o *outboxDirectory) loadReport(localID uint64, requestDigest record.Digest
 	return report
 }
 
+// restoreReport writes report unless its file has that content, and reports whether it has it then.
+func (o *outboxDirectory) restoreReport(localID uint64, report *jobReport) bool {
+	path, expected := formatJobPath(o.path, localID, reportExtension), o.encodeFile(report)
+	isStored := func() bool {
+		content, _ := o.files.ReadFile(path) // The other processes cannot read it either.
+		return bytes.Equal(content, expected)
+	}
+	if isStored() {
+		return true
+	}
+	o.writeUnsyncedFile(path, report)
+	return isStored()
+}
+
+// restoreReports makes the sender repair the reports of the other processes' jobs in stored, which have no other source of
+// events. If it cannot, as on a full disk, it offers them its role. The caller holds outboxLock.
+func (d *Device) restoreReports(stored *outbox) {
+	o, reports := d.directory, map[uint64]jobReport{}
+	var finishedEarlier []outboxEntry
+	d.shard.mutex.Lock()
+	for _, entry := range stored.entries {
+		switch h := d.transmissions[entry.localID]; {
+		case h == nil || o.claimed[entry.localID]:
+		case h.report == nil:
+			finishedEarlier = append(finishedEarlier, entry)
+		case h.report.requestDigest == h.digest:
+			reports[entry.localID] = *h.report
+		}
+	}
+	d.shard.mutex.Unlock()
+	o.role.hasUnwrittenReport = false
+	for localID, report := range reports {
+		o.role.hasUnwrittenReport = !o.restoreReport(localID, &report) || o.role.hasUnwrittenReport
+	}
+	for _, entry := range finishedEarlier {
+		if !o.loadReport(entry.localID, d.shard.client.manifest.ID().Hash(entry.request)).isFinal() {
+			d.shard.mutex.Lock()
+			delete(d.transmissions, entry.localID) // The job starts again.
+			d.shard.mutex.Unlock()
+		}
+	}
+}
+
 // publishEvent takes an event of the transmission h. The caller holds the shard's mutex.
 func (h *Handle) publishEvent(event Event) {
 	d := h.device
@@ -109,6 +157,8 @@ func (h *Handle) readReport() bool {
 	for index := range report.proofs {
 		if err := s.client.verifyAnswer(&report.proofs[index], about); err != nil {
 			if isUnknownEpoch(err) {
+				// The sender stores the proofs that it learns, and this process may have no network. The next poll tries again.
+				_ = epochs.LoadFile(vfs.Default, filepath.Dir(d.directory.path), s.client.manifest)
 				s.client.startUpdate()
 			}
 			return false

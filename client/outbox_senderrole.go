@@ -36,6 +36,8 @@ func (r *senderRecord) Code(c *codec.Codec) {
 // senderRole is one process's view of the role.
 type senderRole struct {
 	isHeld, isStalled bool
+	// hasUnwrittenReport is true if this term's last restoreReports has failed.
+	hasUnwrittenReport bool
 	// record is the newest that this process has read or written, and changedAt is when. If isHeld, it has the locked term.
 	record    senderRecord
 	changedAt time.Time
@@ -71,7 +73,7 @@ func (o *outboxDirectory) updateSenderRole() bool {
 		}
 		term := role.record.term + uint32(silence/timeout)
 		if isLocked, err := o.lockByte(getTermOffset(term)); isLocked || err != nil { // Without locks, each process sends.
-			role.isHeld = true
+			role.isHeld, role.hasUnwrittenReport = true, false
 			o.writeHeartbeat(term)
 		}
 	case silence >= heartbeatInterval && !role.isStalled:

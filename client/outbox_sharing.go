@@ -129,6 +129,7 @@ func (d *Device) startPolling() {
 func (d *Device) pollDirectory() {
 	var throttle pollThrottle
 	var state polledState
+	var restoreTime time.Time
 	for interval := minDirectoryPollInterval; throttle.sleep(d.shard.client.ctx, interval); {
 		unlock := d.lockOutbox()
 		isSender, hasOpenJobs := d.updateSender(true)
@@ -141,7 +142,12 @@ func (d *Device) pollDirectory() {
 		} else if isSender && !d.directory.role.isStalled {
 			interval = min(interval, maxSenderPollInterval)
 		}
-		if state.reload(d.directory) && d.isBehind(state.stored, isSender) {
+		hasState := state.reload(d.directory)
+		if hasState && isSender && time.Since(restoreTime) >= heartbeatInterval {
+			d.restoreReports(state.stored)
+			restoreTime = time.Now()
+		}
+		if hasState && d.isBehind(state.stored, isSender) {
 			_ = d.applyChange(nil, nil, false) // The next poll tries again.
 		}
 		unlock()
@@ -213,7 +219,7 @@ func (d *Device) updateSender(endsPolling bool) (isSender, hasOpenJobs bool) {
 	if !o.role.isHeld {
 		d.progressAt = s.now
 	} else {
-		o.role.isStalled = isOffline || s.now-max(d.progressAt, s.heardAt) > maxSenderStall+stallRoundTrips*s.client.roundTrip.get()
+		o.role.isStalled = isOffline || o.role.hasUnwrittenReport || s.now-max(d.progressAt, s.heardAt) > maxSenderStall+stallRoundTrips*s.client.roundTrip.get()
 	}
 	s.unlock()
 	if !hasOpenJobs {
