@@ -27,19 +27,22 @@ import (
 var upgradeConcurrency = flag.Int("upgrade-concurrency", 2, "the open jobs of each device in TestLiveUpgradeOfThePreviousRelease")
 
 // build is the command and the program in testdata/upgradeload, of one commit.
-type build struct{ commandPath, loadPath string }
+type build struct {
+	release               released.Release
+	commandPath, loadPath string
+}
 
-// buildPreviousRelease returns that build and this one.
-func buildPreviousRelease(t *testing.T) (previous, current build) {
-	if runBinary(t.Context(), ".", "git", "cat-file", "-e", string(released.Third)).exitCode != 0 {
-		t.Fatalf("the checkout lacks the commit %s; run `git fetch --unshallow`, or use a full clone", released.Third)
+// buildRelease returns that build and this one.
+func buildRelease(t *testing.T, release released.Release) (previous, current build) {
+	if runBinary(t.Context(), ".", "git", "cat-file", "-e", string(release)).exitCode != 0 {
+		t.Fatalf("the checkout lacks the commit %s; run `git fetch --unshallow`, or use a full clone", release)
 	}
 	directory := t.TempDir()
 	runBinary(t.Context(), "../..", "bash", "-ec", `go build -o "$1/load" ./internal/e2e/testdata/upgradeload
 		git archive --prefix=source/ "$0" | tar -x -C "$1"
 		cp -r internal/e2e/testdata/upgradeload "$1/source/cmd"
-		go -C "$1/source" build -trimpath -o "$1/" ./cmd/tallyport ./cmd/upgradeload`, string(released.Third), directory).requireExitCode(t, 0)
-	return build{filepath.Join(directory, "tallyport"), filepath.Join(directory, "upgradeload")}, build{executable, filepath.Join(directory, "load")}
+		go -C "$1/source" build -trimpath -o "$1/" ./cmd/tallyport ./cmd/upgradeload`, string(release), directory).requireExitCode(t, 0)
+	return build{release, filepath.Join(directory, "tallyport"), filepath.Join(directory, "upgradeload")}, build{"", executable, filepath.Join(directory, "load")}
 }
 
 // loadedDevice is a device directory, with each load process that has used it.
@@ -123,19 +126,24 @@ func (p *testPort) waitForSnapshots(owners []*testOwner) {
 	start := time.Now()
 	for _, owner := range owners {
 		waitUntil(p.ctx, p.t, func() error {
-			info, err := os.Stat(owner.getPath("data/snapshot"))
-			if err == nil && info.ModTime().Before(start) {
-				err = fmt.Errorf("the snapshot of %s is from %v", owner.name, info.ModTime())
+			paths, err := filepath.Glob(owner.getPath("data/snapshot*"))
+			for _, path := range paths {
+				if info, err := os.Stat(path); err == nil && filepath.Ext(path) == "" && info.ModTime().After(start) {
+					return nil
+				}
 			}
-			return err
+			return cmp.Or(err, fmt.Errorf("%s has no snapshot after %v", owner.name, start))
 		})
 	}
 }
 
 // pinShellKernel ends the founding epoch. It also makes the workers keep inputs.
-func (p *testPort) pinShellKernel() {
+func (p *testPort) pinShellKernel(release released.Release) {
 	drafter := p.owners[0]
 	require.NoError(p.t, os.CopyFS(drafter.getPath("shell"), os.DirFS(shellKernelDirectory)))
+	if release == released.Fourth {
+		drafter.writeFile("shell/kernel.toml", []byte("skip_cpu_comparison = 'a shell script'\n"+drafter.readFile("shell/kernel.toml")))
+	}
 	for _, owner := range p.owners {
 		owner.installKernel(drafter.getPath("shell"), 1)
 		path := filepath.Join(owner.workerDirectory, "worker.toml")
@@ -150,12 +158,18 @@ func (p *testPort) pinShellKernel() {
 	p.waitForSeats(1, p.owners...)
 }
 
-// The real previous release founds the consortium, and the owners follow the steps of CHANGELOG.md under load.
+// A real release founds the consortium, and the owners follow the steps of CHANGELOG.md under load.
 func TestLiveUpgradeOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	previous, current := buildPreviousRelease(t)
-	t.Run("by the steps", func(t *testing.T) { runLiveUpgrade(t, previous, current, false) })
-	t.Run("with a user's kernel, late seats and an open job", func(t *testing.T) { runLiveUpgrade(t, previous, current, true) })
+	for _, release := range []released.Release{released.Third, released.Fourth} {
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			previous, current := buildRelease(t, release)
+			t.Run("by the steps", func(t *testing.T) { runLiveUpgrade(t, previous, current, false) })
+			t.Run("with a user's kernel, late seats and an open job", func(t *testing.T) { runLiveUpgrade(t, previous, current, true) })
+			t.Run("with a restart after each step", func(t *testing.T) { runUpgradeWithRestarts(t, previous, current) })
+		})
+	}
 }
 
 func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
@@ -167,7 +181,7 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 	timely, late := newLoadedDevice(drafter, "cold-chain", inputs...), newLoadedDevice(p.owners[1], "cold-chain", inputs...)
 	devices := []*loadedDevice{timely, late}
 	if hasExceptions {
-		p.pinShellKernel()
+		p.pinShellKernel(previous.release)
 		epoch, devices = 1, append(devices, newLoadedDevice(p.owners[2], "shell", []byte("sleep 0.3")))
 	}
 	for _, device := range devices {
@@ -201,13 +215,9 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 		require.Equal(t, epoch+1, collectOpenJob().Certificate.GetEpoch())
 		require.Error(t, unstaged.seat.Wait())
 		waitForCertificates(timely)
-		// The previous release cannot verify this build's snapshots, so its late seat waits until it is replaced.
 		p.waitForSnapshots(p.owners[:5])
 		unstaged.startSeat(executable)
 		down.startSeat(installedPath)
-		down.seat.waitForOutput(ctx, t, "it runs another rules version or epoch")
-		down.seat.kill()
-		down.startSeat(executable)
 	} else {
 		p.drainWorkers()
 		p.restartWorkers()
@@ -216,6 +226,9 @@ func runLiveUpgrade(t *testing.T, previous, current build, hasExceptions bool) {
 	}
 	p.waitForSeats(epoch+1, p.owners...)
 	waitForCertificates(timely)
+	if previous.release == released.Fourth {
+		waitForCertificates(late) // Its devices need no upgrade.
+	}
 	late.restart(current)
 
 	runBinary(ctx, ".", "install", executable, installedPath).requireExitCode(t, 0)

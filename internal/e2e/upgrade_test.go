@@ -155,7 +155,7 @@ func TestFourSettledSeatsChangeNothing(t *testing.T) {
 }
 
 func runForEachAmendedRelease(t *testing.T, test func(*testing.T, released.Release)) {
-	for _, release := range []released.Release{released.Second, released.Third} {
+	for _, release := range []released.Release{released.Second, released.Third, released.Fourth} {
 		t.Run(string(release), func(t *testing.T) { test(t, release) })
 	}
 }

@@ -67,7 +67,7 @@ func (l *Layout) computeLastSnapshot(ctx context.Context, m *manifest.Manifest, 
 	step, err := state.EndStoppedEpoch(entries, &draft.SignedAmendment, commit)
 	check := newLostEntryCheck(state.GetScheduler(), m.Epoch, last.ClockMs, snapshotJobs)
 	for _, stopped := range seats {
-		err = cmp.Or(err, stopped.ScanBlocks(m, check.addBlock))
+		err = cmp.Or(err, stopped.ScanBlocks(m, check.addBlock), stopped.ScanEndorsements(check.addEndorsements))
 	}
 	return &statesync.Snapshot{Entry: step.Entry, Body: bytes.Join(step.SnapshotParts, nil)}, err
 }

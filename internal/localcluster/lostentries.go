@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/kaldmark-port/tallyport/internal/consensus"
@@ -46,6 +48,16 @@ func (c *lostEntryCheck) addBlock(block *consensus.Block) error {
 	hasNewEntry := c.hasNewRequest(entries) || signed != nil && signed.Amendment.Epoch == c.epoch+1
 	if hasNewEntry && block.Header.ClockMs+maxCommitDelayMs >= c.clockMs || c.mayEndJob(block.Header.ClockMs, entries.Votes) {
 		return fmt.Errorf("a block of round %d may have been confirmed, but no ledger holds its result", block.Header.Round)
+	}
+	return nil
+}
+
+// addEndorsements finds an open job that may have a direct certificate. Each triple has its job's request digest.
+func (c *lostEntryCheck) addEndorsements(triples []byte) error {
+	for requestDigest := range c.openJobs {
+		if bytes.Contains(triples, requestDigest[:]) {
+			return errors.New("an open job may have a direct certificate, but no ledger holds its result")
+		}
 	}
 	return nil
 }

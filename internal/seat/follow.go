@@ -99,6 +99,7 @@ func (s *seat) fetchLaterSnapshot(ctx context.Context, m *manifest.Manifest) (*s
 		}
 		if client == nil || client.Manifest != latest {
 			client, raiseTime, raiseDelay = s.newSyncClient(latestConfig), time.Now(), minSizeLimitDelay
+			client.RulesVersion = m.RulesVersion // The previous build needs that snapshot, in case it starts again.
 		} else if time.Since(raiseTime) >= raiseDelay {
 			client.RaiseSnapshotLimit()
 			raiseTime, raiseDelay = time.Now(), 2*raiseDelay

@@ -8,16 +8,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
 	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/internal/wal"
 	"github.com/kaldmark-port/tallyport/manifest"
 )
 
-const stagedFileName = "staged.json"
+const (
+	stagedFileName = "staged.json"
+	// endorsementsDirectoryName is the WAL in which rules version 50 stored the triples that a seat had endorsed. They are void once their epoch has ended.
+	endorsementsDirectoryName = "endorsements"
+)
 
 // StagedBinary is the build that an owner has chosen for the next rules version.
 type StagedBinary struct {
@@ -84,4 +90,28 @@ func (s *seat) switchBinary(ctx context.Context, m *manifest.Manifest, cause err
 	}
 	err = cmp.Or(err, errors.New("no such binary is staged"))
 	return s.stopAfterHandover(ctx, fmt.Errorf("%w; %w, so start the seat with a build of rules version %d", cause, err, m.GetLatest().RulesVersion))
+}
+
+// excludeEarlierBuilds precedes the first write in the epoch of m. An earlier build then either finds the snapshot with which it
+// executes the staged binary, or finds none, and exits at the marker in the WAL of epoch 0.
+func (s *seat) excludeEarlierBuilds(m *manifest.Manifest) error {
+	epochs := m.ListEpochs()
+	firstEpoch := slices.IndexFunc(epochs, func(epoch *manifest.Manifest) bool { return epoch.RulesVersion == manifest.RulesVersion })
+	if firstEpoch <= 0 || m.Epoch == 0 {
+		return nil
+	}
+	d := s.directory
+	inspector, err := wal.Inspect(d.fs, d.getWALPath(0), wal.Identity{Consortium: m.ID(), Owner: s.config.Owner})
+	if err != nil {
+		return err
+	}
+	defer inspector.Close()
+	if marker, _ := inspector.ReadMarker(); marker.RulesVersion < manifest.RulesVersion { // Only epoch 0 needs the rest of a damaged one.
+		marker.RulesVersion = manifest.RulesVersion
+		if err := inspector.WriteMarker(marker); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.snapshots.RemoveFilesBelow(epochs[firstEpoch].GetBaseHeight()),
+		d.fs.RemoveAll(filepath.Join(d.path, endorsementsDirectoryName)), durable.SyncDirectory(d.fs, d.path))
 }

@@ -19,7 +19,8 @@ var errOtherRules = errors.New("this build does not implement the epoch's rules"
 // selectEpoch returns the configuration for the epoch of m, or why this process cannot run that epoch.
 func (s *seat) selectEpoch(m *manifest.Manifest) (*config.Seat, error) {
 	epochConfig, err := s.config.SelectEpoch(m)
-	if err == nil && m.Epoch > 0 && m.RulesVersion != manifest.RulesVersion {
+	// An epoch of later rules needs no key of this process, which a further amendment may have retired.
+	if m.RulesVersion > manifest.RulesVersion || err == nil && m.Epoch > 0 && m.RulesVersion != manifest.RulesVersion {
 		return nil, fmt.Errorf("%w: epoch %d has rules version %d, and this build has version %d", errOtherRules, m.Epoch, m.RulesVersion, manifest.RulesVersion)
 	}
 	return epochConfig, err
@@ -29,7 +30,7 @@ func (s *seat) selectEpoch(m *manifest.Manifest) (*config.Seat, error) {
 // If this process cannot run that epoch, but may be able to run a later one, it first waits for a snapshot of that.
 func (s *seat) findStart(ctx context.Context) (*config.Seat, *statesync.Snapshot, net.Listener, error) {
 	for {
-		snapshot, err := s.loadSnapshot()
+		snapshot, err := s.loadSnapshot(ctx)
 		if err != nil {
 			return nil, nil, nil, err
 		}
@@ -44,6 +45,9 @@ func (s *seat) findStart(ctx context.Context) (*config.Seat, *statesync.Snapshot
 			}
 		}
 		if obstacle == nil {
+			if err := s.excludeEarlierBuilds(m); err != nil {
+				return nil, nil, nil, fmt.Errorf("marking the data directory with rules version %d: %w", manifest.RulesVersion, err)
+			}
 			var listener net.Listener
 			if listener, obstacle = s.openListener(epochConfig); obstacle == nil {
 				return epochConfig, snapshot, listener, nil
@@ -69,8 +73,14 @@ func (s *seat) leaveEpoch(ctx context.Context, m *manifest.Manifest, obstacle er
 	return s.joinLaterEpoch(ctx, m)
 }
 
-func (s *seat) loadSnapshot() (*statesync.Snapshot, error) {
+// loadSnapshot leaves a directory without a valid snapshot to the staged binary, if that may have written it.
+func (s *seat) loadSnapshot(ctx context.Context) (*statesync.Snapshot, error) {
 	snapshot, err := s.snapshots.Load()
+	if latest := s.config.Manifest.GetLatest(); snapshot == nil && latest.RulesVersion > manifest.RulesVersion {
+		if staged, _ := s.directory.readStagedBinary(); staged.RulesVersion == latest.RulesVersion {
+			return nil, s.switchBinary(ctx, latest, errOtherRules)
+		}
+	}
 	if errors.Is(err, statesync.ErrInvalidSnapshot) {
 		s.options.Logger.Warn("the stored snapshot is corrupt; the seat recovers from its peers", "error", err)
 		s.isDistrusted.Store(true)

@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,18 +91,31 @@ func (s *Stopped) ReadTail(ctx context.Context) (entries []*record.LedgerEntry, 
 
 // ScanBlocks passes each stored block of the epoch of m to visit. A missing or corrupt WAL has none.
 func (s *Stopped) ScanBlocks(m *manifest.Manifest, visit func(*consensus.Block) error) error {
-	inspector, err := wal.Inspect(vfs.Default, s.directory.getWALPath(m.Epoch), wal.Identity{Consortium: m.ID(), Owner: s.Config.Owner})
-	if err != nil {
-		return err
-	}
-	defer inspector.Close()
-	_, err = inspector.ScanBlocks(0, func(data []byte) error {
+	return s.scanWAL(s.directory.getWALPath(m.Epoch), func(data []byte) error {
 		block, err := consensus.DecodeStoredBlock(m, data)
 		if err != nil {
 			return err
 		}
 		return visit(block)
 	})
+}
+
+// ScanEndorsements passes each stored list of encoded triples to visit. Only rules version 50 has any.
+func (s *Stopped) ScanEndorsements(visit func(triples []byte) error) error {
+	path := filepath.Join(s.directory.path, endorsementsDirectoryName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return s.scanWAL(path, visit)
+}
+
+func (s *Stopped) scanWAL(path string, visit func(data []byte) error) error {
+	inspector, err := wal.Inspect(vfs.Default, path, wal.Identity{Consortium: s.Config.Manifest.ID(), Owner: s.Config.Owner})
+	if err != nil {
+		return err
+	}
+	defer inspector.Close()
+	_, err = inspector.ScanBlocks(0, visit)
 	if errors.Is(err, wal.ErrMissing) || errors.Is(err, wal.ErrCorrupt) {
 		return nil
 	}

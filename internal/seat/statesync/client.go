@@ -22,6 +22,8 @@ type Client struct {
 	Logger   *slog.Logger
 	// UpdateEpochs, unless nil, returns once Manifest knows which keys are retired. It precedes each use of a peer's data.
 	UpdateEpochs func(context.Context) error
+	// RulesVersion, unless 0, asks for the last snapshot of those rules, if the newest epoch continues from that.
+	RulesVersion uint16
 
 	// entryChunkLimit grows for a chunk that is one very large entry.
 	snapshotLimit, entryChunkLimit sizeLimit

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/epochs"
 	"github.com/kaldmark-port/tallyport/internal/executor"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -43,7 +45,8 @@ func (c *Client) downloadSnapshot(ctx context.Context, d *download) (*Snapshot, 
 		}
 		return err
 	}
-	err := c.sendRequest(ctx, d.peer, kindSnapshotRequest, nil, chunkBytes, handleProgress, func(chunk []byte) error {
+	request := codec.Append(nil, new(rulesVersion(cmp.Or(c.RulesVersion, manifest.RulesVersion))))
+	err := c.sendRequest(ctx, d.peer, kindSnapshotRequest, request, chunkBytes, handleProgress, func(chunk []byte) error {
 		err := file.addChunk(chunk)
 		if file.getMinSize() > limitBytes {
 			c.snapshotLimit.markExceeded(d.peer, limitBytes)

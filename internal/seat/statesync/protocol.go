@@ -17,7 +17,7 @@ const Protocol = "tallyport-sync/2"
 
 // The frame kinds.
 const (
-	// kindSnapshotRequest has no body. The chunks are the snapshot file.
+	// kindSnapshotRequest holds the peer's rulesVersion, or nothing before version 51. The chunks are a snapshot file.
 	kindSnapshotRequest uint8 = iota + 1
 	// kindEntriesRequest holds a heightRange. Each chunk holds consecutive ledger entries.
 	kindEntriesRequest
@@ -32,6 +32,10 @@ const (
 	progressTimeout = 5 * time.Second
 	pieceBytes      = 8 << 10
 )
+
+type rulesVersion uint16
+
+func (v *rulesVersion) Code(c *codec.Codec) { c.Uint16((*uint16)(v)) }
 
 type heightRange ledger.Range
 

@@ -64,8 +64,9 @@ func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var heights heightRange
+	var peerRules rulesVersion
 	switch {
-	case err == nil && kind == kindSnapshotRequest:
+	case err == nil && kind == kindSnapshotRequest && (len(body) == 0 || codec.Decode(body, &peerRules) == nil):
 		peer.snapshotSlot.replaceRequest(cancel)
 	case err == nil && kind == kindEntriesRequest && codec.Decode(body, &heights) == nil:
 		peer.entriesSlot.replaceRequest(cancel)
@@ -84,7 +85,7 @@ func (s *Server) ServeConn(ctx context.Context, conn *transport.Conn) {
 		return peer.limiter.WaitN(ctx, chunkBytes)
 	}
 	if kind == kindSnapshotRequest {
-		err = s.store.readChunks(sendChunk)
+		err = s.store.readChunks(s.store.findPathForPeer(uint16(peerRules)), sendChunk)
 	} else {
 		err = s.sendEntries(ledger.Range(heights), sendChunk)
 	}

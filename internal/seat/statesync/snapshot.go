@@ -15,24 +15,17 @@
 package statesync
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/durable"
 	"github.com/kaldmark-port/tallyport/internal/executor"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
 const (
-	snapshotFileName = "snapshot"
 	snapshotVersion  = 1
 	maxSnapshotBytes = 1 << 30
 )
@@ -105,58 +98,4 @@ func decodeSnapshot(m *manifest.Manifest, data []byte) (*Snapshot, error) {
 	entry := new(record.LedgerEntry)
 	err = codec.Decode(codec.Append(nil, snapshot.Entry), entry)
 	return &Snapshot{Entry: entry, Body: snapshot.Body}, err
-}
-
-// Store keeps one snapshot in a directory. Saves must not overlap; reads may run at any time.
-type Store struct {
-	FS        vfs.FS
-	Directory string
-	Manifest  *manifest.Manifest
-}
-
-func (s *Store) getPath() string { return s.FS.PathJoin(s.Directory, snapshotFileName) }
-
-// Save replaces the stored snapshot atomically and durably.
-func (s *Store) Save(snapshot *Snapshot) error { return s.saveThrough(s.FS, snapshot) }
-
-// SaveGradually is Save at about 25 MB/s, which leaves the disk free for the syncs of the WAL.
-func (s *Store) SaveGradually(snapshot *Snapshot) error {
-	return s.saveThrough(pacedFS{s.FS}, snapshot)
-}
-
-func (s *Store) saveThrough(fileSystem vfs.FS, snapshot *Snapshot) error {
-	return durable.ReplaceFile(fileSystem, s.getPath(), bytes.NewReader(codec.Append(make([]byte, 0, len(snapshot.Body)+1<<16), snapshot)))
-}
-
-// readChunks passes the file to handleChunk in pieces of chunkBytes, and a shorter last one.
-func (s *Store) readChunks(handleChunk func([]byte) error) error {
-	file, err := s.FS.Open(s.getPath())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for chunk := make([]byte, chunkBytes); ; {
-		count, err := io.ReadFull(file, chunk)
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return err
-		}
-		if err := handleChunk(chunk[:count]); err != nil || count < chunkBytes {
-			return err
-		}
-	}
-}
-
-// Load returns the verified snapshot, or nil if none was saved.
-func (s *Store) Load() (*Snapshot, error) {
-	var data []byte
-	err := s.readChunks(func(chunk []byte) error {
-		data = append(data, chunk...)
-		return nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return decodeSnapshot(s.Manifest, data)
 }

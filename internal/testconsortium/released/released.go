@@ -28,18 +28,21 @@ var (
 	secondArchive []byte
 	//go:embed 392890d.tar.zst
 	thirdArchive []byte
+	//go:embed adaefac2.tar.zst
+	fourthArchive []byte
 )
 
 // Release names a release that has amendments.
 type Release string
 
-// Second and Third are such releases.
+// These are such releases.
 const (
 	Second Release = "06d8b20"
 	Third  Release = "392890d"
+	Fourth Release = "adaefac2"
 )
 
-var amendedArchives = map[Release][]byte{Second: secondArchive, Third: thirdArchive}
+var amendedArchives = map[Release][]byte{Second: secondArchive, Third: thirdArchive, Fourth: fourthArchive}
 
 // Variant selects the state in which the consortium of a Release stopped.
 type Variant string
