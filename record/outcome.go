@@ -118,7 +118,7 @@ type Certificate struct {
 	Outcome Proven[*Outcome]
 	// Votes are in the order of the outcome's vote references.
 	Votes []SignedVote
-	// Endorsements is empty unless the certificate is direct.
+	// Endorsements is empty unless the certificate is direct, which only those of rules version 50 can be. docs/formats.md says what such a one proves.
 	Endorsements []Endorsement
 	// CommitteeProofs are the proofs of the epochs that changed the committee. It is nil unless they came from a file,
 	// whose reader lacked the outcome's epoch.

@@ -77,6 +77,10 @@ func (o *verifyOptions) run(_ context.Context, out *console, arguments []string)
 	if !o.asJSON {
 		out.printf("valid certificate of consortium %s (%s)", m.Name, m.ID())
 	}
+	if proof.IsDirect() {
+		out.logf("this direct certificate proves the output, but the log may have another outcome if two owners lied and another seat's key has leaked " +
+			"or its disk lost data; for a dispute, fetch the log's certificate with \"tallyport job get\"")
+	}
 	if inputName != "" {
 		out.logf("%s is the job's input %q", *o.inputPath, inputName)
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,11 @@ func TestEveryCertificateIsThatOfTheLog(t *testing.T) {
 func requireSameOutcome(t *testing.T, expected, actual *record.Certificate) {
 	t.Helper()
 	require.Equal(t, expected.Outcome.Record, actual.Outcome.Record)
+}
+
+func TestVerifyStatesTheLimitOfADirectCertificate(t *testing.T) {
+	for name, isDirect := range map[string]bool{"direct": true, "worker-votes-named-inputs": false} {
+		result := runCommand(t.Context(), "../../docs/vectors", "verify", "--manifest", "consortium.toml", "valid/"+name+".json").requireExitCode(t, 0)
+		require.Equal(t, isDirect, strings.Contains(result.stderr, "the log may have another outcome"), name)
+	}
 }

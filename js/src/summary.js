@@ -23,6 +23,10 @@ const FAILURE_REASONS = {
   kernel_output_invalid: "its kernel printed too much, or no valid response",
 };
 
+const DIRECT_CERTIFICATE_LIMIT =
+  "This direct certificate also does not prove that the log has the same outcome, if two owners lied and another seat's key has leaked " +
+  "or its disk lost data. For a dispute, fetch the log's certificate.";
+
 const OFFENSES = {
   forged_vote: "signed an output that contradicts the output of three owners for the same request",
   conflicting_votes: "signed two different outputs for one request",
@@ -62,7 +66,8 @@ function summarizeCertificate(certificate, isInputChecked) {
   const facts = listCertificateFacts(certificate, isInputChecked);
   const notProven =
     "That the input is authentic, or that it shows what the reference names: a photo may be of another " +
-    "container or another day. The reference and the capture time are the device's claims.";
+    "container or another day. The reference and the capture time are the device's claims." +
+    (certificate.endorsements ? ` ${DIRECT_CERTIFICATE_LIMIT}` : "");
   if (status !== "certified") {
     const proven = `The job failed because ${FAILURE_REASONS[status]}. It has no output and no other outcome.`;
     return { verdict: "failed", title: "Valid proof that the job failed", proven, notProven, facts };
@@ -79,7 +84,7 @@ function summarizeCertificate(certificate, isInputChecked) {
   return {
     verdict: isRejection ? "rejected" : "certified",
     title: isRejection ? "Valid certificate: the kernel rejected the input" : "Valid certificate",
-    proven: `The kernel ${request.kernel}, with ${parameters}, gives this output for ${input}, and the job has no other outcome.`,
+    proven: `The kernel ${request.kernel}, with ${parameters}, gives this output for ${input}${certificate.endorsements ? "" : ", and the job has no other outcome"}.`,
     notProven,
     facts,
   };

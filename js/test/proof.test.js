@@ -198,3 +198,10 @@ test("a summary shows different references and outputs differently", async () =>
   const shown = summarizeProof(manifest, { ...evidence, votes }).facts.filter(([label]) => label.startsWith("Output of"));
   assert.equal(new Set(shown.map(([, value]) => value)).size, 4);
 });
+
+test("only the summary of the log's certificate excludes another outcome", async () => {
+  assert.match(summarizeProof(manifest, await verifyText(certificateText)).proven, /no other outcome/);
+  const direct = summarizeProof(manifest, await verifyText(readVectorText("valid/direct.json")));
+  assert.doesNotMatch(direct.proven, /no other outcome/);
+  assert.match(direct.notProven, /fetch the log's certificate/);
+});

@@ -24,6 +24,7 @@ def test_valid_vector(vector_manifest, name):
         assert (proof.kind, proof.accused, proof.request is not None) == (file["kind"], file["accused"], "job" in file)
     else:
         assert (proof.job_id, proof.status, proof.output) == (file["job_id"], file["status"], file["output"] or None)
+        assert proof.is_direct == ("endorsements" in file)
 
 
 @pytest.mark.parametrize("name", list_vectors("invalid"))

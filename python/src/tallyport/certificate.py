@@ -45,6 +45,9 @@ class Certificate:
     """The seats' time of the outcome, in Unix milliseconds. In a direct certificate, this and height are those of the assignment."""
     content: bytes = field(repr=False)
     """The file, to store or to pass on."""
+    is_direct: bool = False
+    """Whether seats endorsed the votes outside the log. If two owners lied and another seat's key has leaked or its disk lost data, the log
+    may then have another outcome. For a dispute, fetch the log's certificate."""
 
 
 def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = None) -> Certificate:
@@ -77,7 +80,7 @@ def verify_certificate(manifest: Manifest, content: bytes, job: Job | None = Non
         verify_job(job, job_id, request)
     has_output = status == "certified" and (job_key is not None or not request.is_sealed)
     owners = tuple(vote.get_name("owner") for vote in votes)
-    return Certificate(job_id, status, output if has_output else None, request, owners, height, wall_time_ms, bytes(content))
+    return Certificate(job_id, status, output if has_output else None, request, owners, height, wall_time_ms, bytes(content), version == DIRECT_VERSION)
 
 
 def _verify_logged_outcome(
