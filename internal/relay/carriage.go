@@ -155,10 +155,10 @@ func (r *Relay) awaitOutcome(j *job) {
 	}
 }
 
-// expectsProof reports whether the relay's votes decide the job, or differ so that only an extension can bring further ones. A large output
-// takes a further commit and may be paced, and another carrier would log a second copy. If this one drops it, the replicas' own seats take over.
+// expectsProof reports whether j, which has its ack, has no replicas, or the relay's votes decide it or differ so that only an extension can bring further ones.
+// A large output takes a further commit and may be paced, and another carrier would log a second copy. If this one drops it, the replicas' own seats take over.
 func (j *job) expectsProof() bool {
-	return len(j.votes) >= record.VoteQuorum && !j.hasLargeOutput() &&
+	return len(j.ack.Ack.Record.Replicas) == 0 || len(j.votes) >= record.VoteQuorum && !j.hasLargeOutput() &&
 		(j.countMatchingVotes() >= record.VoteQuorum || j.countRuns(func(open *run) bool { return !open.hasVoted && !open.isLate }) == 0)
 }
 
@@ -236,6 +236,7 @@ func (r *Relay) handleAck(j *job, answer *deviceprotocol.Answer) {
 	r.releaseUnloggedRuns(j)
 	if len(answer.Ack.Record.Replicas) == 0 {
 		j.isDeferred = true // The log has ended the job at once.
+		r.releaseRuns(j, func(*run) bool { return true })
 	}
 	// The log has dropped any hedge or vote that came while the request waited there. An outcome that comes with the ack saves the repetition.
 	if j.IsAhead && j.flushedCount+len(j.hedges) > 0 {

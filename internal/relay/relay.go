@@ -107,10 +107,7 @@ type job struct {
 	binding
 	voting
 	carriage
-
-	wakeAt time.Duration
-	// heapIndex is the job's position in Relay.timers.
-	heapIndex int
+	jobTimer
 }
 
 // getTag returns the tag of the job's subscriptions at the seats.

@@ -135,7 +135,9 @@ func (r *Relay) postponeBinding(j *job) bool {
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the relay's link is full"))
 		return true
 	}
-	j.isDeferred = r.sendQueue.slowBytes > r.sendQueue.timelyBytes
+	if r.sendQueue.slowBytes > r.sendQueue.timelyBytes {
+		j.isDeferred, j.proposal = true, proposal{}
+	}
 	return j.isDeferred
 }
 

@@ -7,8 +7,18 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 )
 
-// maxLogTimeout is below endedJobRetention, so that a relay still has the proof that a replica asks for.
-const maxLogTimeout = 1500 * time.Millisecond
+const (
+	// maxLogTimeout is below endedJobRetention, so that a relay still has the proof that a replica asks for.
+	maxLogTimeout = 1500 * time.Millisecond
+	// minWakeInterval postpones a time that was already due when its job last woke.
+	minWakeInterval = time.Millisecond
+)
+
+// jobTimer is a job's entry in Relay.timers. wakeAt is always after wokeAt, so HandleDeadlines takes each job at most once.
+type jobTimer struct {
+	wakeAt, wokeAt time.Duration
+	heapIndex      int
+}
 
 // jobHeap holds all jobs, by wakeAt.
 type jobHeap []*job
@@ -38,13 +48,26 @@ func (r *Relay) updateTimer(j *job) {
 	if j.heapIndex < 0 {
 		return
 	}
-	if j.wakeAt = j.expiresAt; !j.hasEnded {
-		j.wakeAt = getEarliest(j.expiresAt, j.getUnbindAt(), j.proposal.dueAt, j.resumeAt, j.hedgeRetryAt, j.flushAt, j.proofDueAt)
-		for _, open := range j.runs {
-			j.wakeAt = getEarliest(j.wakeAt, r.getDueAt(j, open))
-		}
+	if j.wakeAt = r.computeWakeAt(j); j.wakeAt <= j.wokeAt {
+		j.wakeAt = j.wokeAt + minWakeInterval
 	}
 	heap.Fix(&r.timers, j.heapIndex)
+}
+
+// computeWakeAt returns the earliest time on which HandleDeadlines or reviewJob would act.
+func (r *Relay) computeWakeAt(j *job) time.Duration {
+	if j.hasEnded {
+		return j.expiresAt
+	}
+	wakeAt := getEarliest(j.expiresAt, j.getUnbindAt(), j.flushAt, j.proofDueAt)
+	if j.isDeferred { // reviewJob skips it.
+		return wakeAt
+	}
+	wakeAt = getEarliest(wakeAt, j.proposal.dueAt, j.resumeAt, j.hedgeRetryAt)
+	for _, open := range j.runs {
+		wakeAt = getEarliest(wakeAt, r.getDueAt(j, open))
+	}
+	return wakeAt
 }
 
 // getEarliest ignores the times that are 0.
@@ -71,7 +94,7 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 	isDue := func(dueAt time.Duration) bool { return dueAt != 0 && dueAt <= now }
 	for len(r.timers) > 0 && isDue(r.timers[0].wakeAt) {
 		j := r.timers[0]
-		switch {
+		switch j.wokeAt = now; {
 		case j.hasEnded:
 			r.removeJob(j)
 		case isDue(j.expiresAt) && j.isSent && !r.carriers.isConnected():
@@ -79,12 +102,16 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 		case isDue(j.expiresAt):
 			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))
 			r.refuseStoppedBacklog()
-		case isDue(j.getUnbindAt()):
-			r.reviewBinding(j)
-		case isDue(j.flushAt):
-			r.flushEntries(j)
-		case isDue(j.proofDueAt):
-			r.handleProofTimeout(j)
+		default:
+			if isDue(j.getUnbindAt()) {
+				r.reviewBinding(j)
+			}
+			if isDue(j.flushAt) {
+				r.flushEntries(j)
+			}
+			if isDue(j.proofDueAt) {
+				r.handleProofTimeout(j)
+			}
 		}
 		r.reviewJob(j)
 	}

@@ -33,6 +33,8 @@ type NodeOptions struct {
 	HandleMessage func(peerKey record.PublicKey, body []byte) error
 	// AcceptChannel, if not nil, returns the handler of a new channel.
 	AcceptChannel func(*Channel) ChannelHandler
+	// IsHung, if not nil, must not block. While it is true the Node reports no progress, which senders take as a sign of life.
+	IsHung func() bool
 	// ReceivedBytes counts every input byte that arrives, duplicate and corrupt ones too.
 	ReceivedBytes *atomic.Uint64
 }
@@ -46,7 +48,7 @@ type Node struct {
 // NewNode returns a Node without connections. The caller must Close it.
 func NewNode(options NodeOptions) *Node {
 	node := &Node{pool: newPool(options.ClientOptions), acceptChannel: options.AcceptChannel}
-	node.pool.handleMessage = options.HandleMessage
+	node.pool.handleMessage, node.pool.isHung = options.HandleMessage, options.IsHung
 	node.pool.key, node.pool.handler, node.pool.receivedBytes = options.Key, options.Handler, options.ReceivedBytes
 	return node
 }

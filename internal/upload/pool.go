@@ -55,10 +55,11 @@ func (r route) getOrigin() origin { return origin{r.peerKey, r.bulk, r.address !
 type pool struct {
 	network      transport.Network
 	stallTimeout time.Duration
-	// key, handler, handleMessage and receivedBytes are nil for a Client.
+	// key, handler, handleMessage, isHung and receivedBytes are nil for a Client.
 	key           ed25519.PrivateKey
 	handler       Handler
 	handleMessage func(peerKey record.PublicKey, body []byte) error
+	isHung        func() bool
 	receivedBytes *atomic.Uint64
 
 	sentBytes atomic.Uint64

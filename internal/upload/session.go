@@ -198,6 +198,7 @@ func (s *session) getSenderTimeout() time.Duration {
 
 // runTick reports the progress of incoming transfers and detects a silent peer.
 func (s *session) runTick() {
+	isHung := s.isReceiving() && s.pool.isHung != nil && s.pool.isHung()
 	s.mutex.Lock()
 	if s.isInFrame.Load() && s.filling == nil {
 		if s.unclaimedTime += s.interval; s.unclaimedTime >= unclaimedBodyTimeout {
@@ -213,14 +214,8 @@ func (s *session) runTick() {
 	silence, dialing := s.silence, s.conn == nil
 	stalled := len(s.outgoing)+len(s.backlog) > 0 && s.isStalledLocked() || (len(s.incoming) > 0 || s.isInFrame.Load()) && silence >= s.getSenderTimeout()
 	if s.ticking = !stalled && (len(s.outgoing)+len(s.backlog)+len(s.incoming) > 0 || s.isInFrame.Load()); s.ticking {
-		s.scheduleTickLocked()
-		if s.channel != nil && len(s.incoming) == 0 {
-			s.sendStatusLocked(0, statusReceiving, 0)
-		}
-		for id, offer := range s.incoming {
-			if offer.target != nil {
-				s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))
-			}
+		if s.scheduleTickLocked(); !isHung {
+			s.reportProgressLocked()
 		}
 	}
 	if stalled && dialing {
@@ -231,6 +226,23 @@ func (s *session) runTick() {
 	s.mutex.Unlock()
 	if stalled {
 		s.close(fmt.Errorf("%w for %v", ErrStalled, silence))
+	}
+}
+
+func (s *session) isReceiving() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.incoming) > 0 || s.isInFrame.Load()
+}
+
+func (s *session) reportProgressLocked() {
+	if s.channel != nil && len(s.incoming) == 0 {
+		s.sendStatusLocked(0, statusReceiving, 0)
+	}
+	for id, offer := range s.incoming {
+		if offer.target != nil {
+			s.sendStatusLocked(id, statusReceiving, len(offer.target.GetBytes()))
+		}
 	}
 }
 

@@ -15,7 +15,13 @@ func (w *worker) newMetricsHandler() http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.CollectorFunc(w.collectMetrics))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { fmt.Fprintln(response, "ok") })
+	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
+		if !w.hangs.awaitLock() {
+			http.Error(response, fmt.Sprintf("the worker's state has been locked for %v", hangTimeout), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	})
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if !w.Counters.GetStats().Ready {
 			http.Error(response, "the worker is draining, has no link to its seat, or is not yet up in the log", http.StatusServiceUnavailable)

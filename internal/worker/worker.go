@@ -109,6 +109,7 @@ type worker struct {
 	history  history
 	recorder *jobtrace.Recorder
 	verifier *certificate.Verifier
+	hangs    hangDetector
 	// isBacklogFull and backlogTurns serve waitForBacklog.
 	isBacklogFull atomic.Bool
 	backlogTurns  chan struct{}
@@ -167,9 +168,14 @@ type worker struct {
 }
 
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test
-// fails or it cannot listen.
+// fails, it cannot listen, or it hangs. In the last case it leaves goroutines behind, and the process must exit.
 func Run(ctx context.Context, cfg *config.Worker, options Options) error {
 	w := newWorker(cfg, options)
+	return runWithExitTimeout(ctx, func() error { return w.serve(ctx) })
+}
+
+func (w *worker) serve(ctx context.Context) error {
+	cfg := w.config
 	defer w.stop()
 	if err := w.SelfTest(); err != nil {
 		return fmt.Errorf("the worker takes no tasks: %w", err)
@@ -240,6 +246,7 @@ func newWorker(cfg *config.Worker, options Options) *worker {
 		receptions:    make(map[*upload.Offer]*reception),
 		processID:     rand.Uint64(),
 	}
+	w.hangs.target = &w.mutex
 	w.createRelay()
 	w.createNode()
 	w.createKernelRegistry()
@@ -262,6 +269,7 @@ func (w *worker) createNode() {
 		Handler:       handler,
 		HandleMessage: w.handlePeerMessage,
 		AcceptChannel: w.acceptChannel,
+		IsHung:        w.hangs.isHung,
 		ReceivedBytes: &w.Counters.inputBytesReceived,
 	})
 	if w.sender = (nodeSender{w.node}); w.WrapSender != nil {
