@@ -161,6 +161,7 @@ func (w *worker) endListedTaskLocked(t *task) {
 	}
 	t.isListed = false
 	t.pull.stop()
+	w.retainTaskCopyLocked(t)
 	w.replica.HandleEnd(w.getRelayTime(), t.RequestDigest)
 	w.dropRunLocked(t)
 }

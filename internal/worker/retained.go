@@ -9,7 +9,8 @@ import (
 )
 
 // This file lets a relay keep an input that the device has sent to the replicas. Both sides retain their task beyond
-// the job's end, and the relay then pulls the input, so that this delays no job.
+// the job's end, and the relay then pulls the input, so that this delays no job. A late or repeated request can open
+// another task of the same job. That leaves the retained one alone, since it may never get the input.
 
 const (
 	// retentionTick is the time that a relay gives each replica to offer the input.
@@ -39,18 +40,29 @@ type retention struct {
 
 // retainTaskLocked reports whether t, which has ended, has an input that its relay may want, or is that relay.
 func (w *worker) retainTaskLocked(t *task) bool {
-	if t.isRelay(w.publicKey) {
-		if w.history.inputs == nil || t.hasHadInput {
-			return false
-		}
-		w.startRetainedPullLocked(t)
-	} else if t.Relay == nil || t.input == nil || !t.isInputFromDevice && !t.isRelayReplaced {
+	isRelay := t.isRelay(w.publicKey)
+	if isRelay && !w.lacksKeptInputLocked(t) || !isRelay && (t.Relay == nil || t.input == nil || !t.isInputFromDevice && !t.isRelayReplaced) {
 		return false
+	}
+	if w.discardRetainedTaskLocked(t.RequestDigest); isRelay {
+		w.startRetainedPullLocked(t)
 	}
 	w.markEvictableLocked(t)
 	w.retainedTasks[t.RequestDigest] = t
 	t.retention.timer = time.AfterFunc(retentionTick, func() { w.advanceRetention(t) })
 	return true
+}
+
+// lacksKeptInputLocked reports whether this worker is the relay of t, and has yet to keep its input.
+func (w *worker) lacksKeptInputLocked(t *task) bool {
+	return t.isRelay(w.publicKey) && w.history.inputs != nil && !t.hasHadInput && !w.history.hasKeptRequestLocked(t.RequestDigest)
+}
+
+// retainTaskCopyLocked pulls the input of a job that has ended, while its task t stays open for an upload that the device may have abandoned.
+func (w *worker) retainTaskCopyLocked(t *task) {
+	if w.retainedTasks[t.RequestDigest] == nil {
+		w.retainTaskLocked(&task{Task: t.Task, createdAt: t.createdAt, epoch: t.epoch, hasHadInput: t.hasHadInput, isListed: true, ended: true})
+	}
 }
 
 func (t *task) hasRetainedTransfer() bool {
@@ -66,7 +78,7 @@ func (w *worker) advanceRetention(t *task) {
 	}
 	state := &t.retention
 	state.tickCount++
-	isExpired := state.tickCount >= maxRetentionTicks
+	isExpired := state.tickCount >= maxRetentionTicks || t.isRelay(w.publicKey) && !w.lacksKeptInputLocked(t)
 	if t.hasRetainedTransfer() {
 		w.recordPullActivityLocked(t)
 	} else {
@@ -119,7 +131,7 @@ func (w *worker) countActiveRetainedTasksLocked() (count int) {
 	return count
 }
 
-// discardRetainedTaskLocked makes way for a new task of the same job, which follows a released offer.
+// discardRetainedTaskLocked frees the job's retained task, if it has one, and counts no loss.
 func (w *worker) discardRetainedTaskLocked(requestDigest record.Digest) {
 	if t := w.retainedTasks[requestDigest]; t != nil {
 		delete(w.retainedTasks, requestDigest)
@@ -132,9 +144,11 @@ func (w *worker) discardRetainedTaskLocked(requestDigest record.Digest) {
 
 // freeTaskLocked frees the input of t, which has ended.
 func (w *worker) freeTaskLocked(t *task) {
-	if !t.hasHadInput && t.isRelay(w.publicKey) {
+	if w.lacksKeptInputLocked(t) {
 		w.history.notReceivedCount.Add(1)
 	}
-	w.discardRetainedTaskLocked(t.RequestDigest)
+	if w.retainedTasks[t.RequestDigest] == t {
+		w.discardRetainedTaskLocked(t.RequestDigest)
+	}
 	w.dropInputLocked(t)
 }

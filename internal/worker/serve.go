@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,7 +23,10 @@ const (
 func (w *worker) HandlePull(requestDigest record.Digest, peerKey record.PublicKey) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	t := cmp.Or(w.tasks[requestDigest], w.retainedTasks[requestDigest])
+	t := w.tasks[requestDigest]
+	if retained := w.retainedTasks[requestDigest]; t == nil || t.input == nil && retained != nil && retained.input != nil {
+		t = retained
+	}
 	if t != nil && t.ended && peerKey != (record.PublicKey{}) && !t.isRelay(w.publicKey) && !t.isRelay(peerKey) {
 		if err := w.acceptRelayLocked(t, peerKey); err != nil {
 			return err

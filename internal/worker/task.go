@@ -122,7 +122,6 @@ func (t *task) findPeer(key record.PublicKey) *record.Endpoint {
 
 // addTaskLocked returns a task of a job that was assigned age ago. The caller sets its description.
 func (w *worker) addTaskLocked(requestDigest record.Digest, age time.Duration) *task {
-	w.discardRetainedTaskLocked(requestDigest)
 	t := &task{createdAt: time.Now(), epoch: w.seatEpoch, inherited: !w.hasConnected}
 	t.assignedAt = t.createdAt.Sub(w.startedAt) - age
 	w.tasks[requestDigest] = t
@@ -135,6 +134,7 @@ func (w *worker) addTaskLocked(requestDigest record.Digest, age time.Duration) *
 func (w *worker) listTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	t := w.tasks[message.RequestDigest]
 	if t == nil {
+		w.discardRetainedTaskLocked(message.RequestDigest)
 		t = w.addTaskLocked(message.RequestDigest, time.Duration(message.AgeMs)*time.Millisecond)
 	}
 	if inSnapshot {
