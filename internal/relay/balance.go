@@ -88,7 +88,7 @@ func (r *Relay) measureOwnSlots(j *job) {
 	if delay := r.pauses.estimateDelay(); delay > 0 {
 		r.recordDelay(r.Directory.lastID, 0, delay)
 	}
-	if own := j.findRun(r.Directory.key); own == nil {
+	if own := j.findAcceptedRun(r.Directory.key); own == nil {
 		r.recordDelay(r.Directory.lastID, 0, r.hedger.inputLag.mean)
 	} else if own.wait > 0 {
 		r.recordDelay(own.Worker, 0, own.wait)

@@ -265,7 +265,7 @@ func (r *Relay) releaseUnloggedRuns(j *job) {
 }
 
 func (r *Relay) dropReleasedVotes(j *job) {
-	isReleased := func(vote payload.Vote) bool { return j.findRun(vote.Key) == nil }
+	isReleased := func(vote payload.Vote) bool { return j.findRun(vote.Worker.Owner, vote.Key) == nil }
 	if slices.ContainsFunc(j.votes, isReleased) {
 		// Earlier messages share the old array.
 		j.votes, j.flushedCount = slices.DeleteFunc(slices.Clone(j.votes), isReleased), 0

@@ -98,7 +98,7 @@ func (r *Relay) stopFeeding(j *job, open *run) {
 // HandleTransfer takes the result of a Feed, or the receipt of a replica that got the input from a forwarder.
 func (r *Relay) HandleTransfer(now time.Duration, requestDigest record.Digest, key record.PublicKey, isDelivered bool) {
 	j := r.findOpenJob(requestDigest)
-	receiver := j.findRun(key)
+	receiver := j.findAcceptedRun(key)
 	if receiver == nil || !receiver.awaitsInput() {
 		return
 	}

@@ -59,7 +59,7 @@ func (j *job) getStartAt(open *run) time.Duration {
 }
 
 func (r *Relay) handleVote(j *job, voter *run, vote *payload.Vote) {
-	if !voter.isAccepted || voter.hasVoted || vote.RequestDigest != j.RequestDigest || vote.Worker != voter.Worker || vote.Key != voter.TLSKey {
+	if voter.hasVoted || vote.RequestDigest != j.RequestDigest || vote.Worker != voter.Worker || vote.Key != voter.TLSKey {
 		return
 	}
 	cost := time.Duration(j.Request.CostMs) * time.Millisecond

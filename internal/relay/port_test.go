@@ -243,6 +243,10 @@ func (p *port) performEffect(effect Effect) {
 
 func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMessage) {
 	j, verdict := p.jobs[message.RequestDigest], relayprotocol.Accepted
+	peer.Worker = record.WorkerID{Owner: record.Owner(peer.TLSKey[1]), Index: uint16(peer.TLSKey[2])} // The key's holder gets the message.
+	if message.Kind == relayprotocol.PeerOffer && !isOfferFor(message, peer.Worker.Owner) {
+		return
+	}
 	switch message.Kind {
 	case relayprotocol.PeerProof:
 		require.Same(p.t, j.ack, message.Ack)
@@ -260,7 +264,7 @@ func (p *port) deliverToPeer(peer record.Endpoint, message *relayprotocol.PeerMe
 	if j.acceptedBy[peer.Worker] = verdict.IsAcceptance(); verdict == 0 {
 		return
 	}
-	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Verdict: verdict, HasInput: j.holders[peer.Worker]}
+	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: j.RequestDigest, Owner: peer.Worker.Owner, Verdict: verdict, HasInput: j.holders[peer.Worker]}
 	model := p.getWorkerModel(peer.Worker)
 	reply.LinkWaitUs = uint32(model.linkWait.Microseconds())
 	p.schedule(p.getHopDelay()+model.replyDelay+time.Duration(min(peer.Worker.Owner, 1))*p.replyDelay, func() {

@@ -197,7 +197,7 @@ func (r *Relay) reviewJob(j *job) {
 func (r *Relay) HandlePeerMessage(now time.Duration, key record.PublicKey, message *relayprotocol.PeerMessage) {
 	r.now = now
 	j := r.byDigest[message.RequestDigest]
-	switch sender := j.findRun(key); {
+	switch sender := j.findSender(key, message); {
 	case sender == nil:
 		return
 	case message.Kind == relayprotocol.PeerProofRequest:
@@ -216,8 +216,8 @@ func (r *Relay) HandlePeerMessage(now time.Duration, key record.PublicKey, messa
 
 // AwaitsVote reports whether a vote from the worker with key is worth its verification.
 func (r *Relay) AwaitsVote(requestDigest record.Digest, key record.PublicKey) bool {
-	sender := r.findOpenJob(requestDigest).findRun(key)
-	return sender != nil && sender.isAccepted && !sender.hasVoted
+	sender := r.findOpenJob(requestDigest).findAcceptedRun(key)
+	return sender != nil && !sender.hasVoted
 }
 
 // endJob releases the replicas that the log has not named, unless it may yet do so.

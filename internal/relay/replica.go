@@ -103,11 +103,11 @@ func (p *Replica) estimateWait(owner record.Owner) (runCount int, wait time.Dura
 func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *relayprotocol.PeerMessage, canRun bool) {
 	directory, owner := &p.relay.Directory, offer.Request.JobID.Device.Owner
 	sender, self := directory.FindByKey(owner, key), directory.GetSelf()
-	if sender == nil {
+	if sender == nil || !isOfferFor(offer, directory.owner) {
 		return
 	}
 	runCount, wait, isFirst := p.estimateWait(owner)
-	reply := relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, RunCount: uint32(runCount), WaitMs: uint32(wait.Milliseconds())}
+	reply := relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Owner: directory.owner, RunCount: uint32(runCount), WaitMs: uint32(wait.Milliseconds())}
 	known := p.byDigest[offer.RequestDigest]
 	needsLink, isLinkFull := known == nil && key != directory.key && isStreamed(offer.Request), false
 	if needsLink {
@@ -142,6 +142,11 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	if p.emit(SendToPeer{*sender, reply}); known.vote != nil {
 		p.sendVote(now, known)
 	}
+}
+
+// isOfferFor is false if offer is meant for another owner that has enrolled this worker's key. A refusal could pass for the reply to the worker's own offer.
+func isOfferFor(offer *relayprotocol.PeerMessage, owner record.Owner) bool {
+	return slices.ContainsFunc(offer.Replicas, func(id record.WorkerID) bool { return id.Owner == owner })
 }
 
 // isLong reports whether a run of request has little time to spare for a suspension, and causes a long one.

@@ -46,11 +46,28 @@ type run struct {
 	needsProof bool
 }
 
-// findRun returns the last run of the worker with key. j may be nil.
-func (j *job) findRun(key record.PublicKey) *run {
+// findRun returns the last run of the worker of owner with key. Any owner can enroll a key, so that alone names no run. j may be nil.
+func (j *job) findRun(owner record.Owner, key record.PublicKey) *run {
+	return j.findLastRun(func(known *run) bool { return known.Worker.Owner == owner && known.TLSKey == key })
+}
+
+// findAcceptedRun returns the last run that the holder of key has accepted. j may be nil.
+func (j *job) findAcceptedRun(key record.PublicKey) *run {
+	return j.findLastRun(func(known *run) bool { return known.isAccepted && known.TLSKey == key })
+}
+
+// findSender returns the run to which a message from the holder of key refers. j may be nil.
+func (j *job) findSender(key record.PublicKey, message *relayprotocol.PeerMessage) *run {
+	if message.Kind == relayprotocol.PeerReply {
+		return j.findRun(message.Owner, key)
+	}
+	return j.findAcceptedRun(key)
+}
+
+func (j *job) findLastRun(matches func(*run) bool) *run {
 	if j != nil {
 		for _, known := range slices.Backward(j.runs) {
-			if known.TLSKey == key {
+			if matches(known) {
 				return known
 			}
 		}
@@ -67,7 +84,9 @@ func (j *job) countRuns(matches func(*run) bool) (count int) {
 	return count
 }
 
-func (r *Relay) isOwn(open *run) bool { return open.TLSKey == r.Directory.key }
+func (r *Relay) isOwn(open *run) bool {
+	return open.Worker.Owner == r.Directory.owner && open.TLSKey == r.Directory.key
+}
 
 // getDueAt returns when the present step of open is late, or 0.
 func (r *Relay) getDueAt(j *job, open *run) time.Duration {
@@ -105,24 +124,27 @@ func (r *Relay) expireRuns(j *job) {
 
 // releaseRuns withdraws the offers that match.
 func (r *Relay) releaseRuns(j *job, matches func(*run) bool) {
-	for _, open := range j.runs {
-		if matches(open) {
+	for index := 0; index < len(j.runs); index++ {
+		if open := j.runs[index]; matches(open) {
+			j.runs, index = slices.Delete(j.runs, index, index+1), index-1
 			r.stopFeeding(j, open)
 			r.sendRelease(j, open)
 		}
 	}
-	j.runs = slices.DeleteFunc(j.runs, matches)
 }
 
+// sendRelease follows the removal of open. The release would reach the holder of its key, so it waits for any other run that this one may have accepted.
 func (r *Relay) sendRelease(j *job, open *run) {
-	r.emit(SendToPeer{open.Endpoint, relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: j.RequestDigest}})
+	if open.isAccepted || !slices.ContainsFunc(j.runs, func(other *run) bool { return other.TLSKey == open.TLSKey && other.Worker.Owner != open.Worker.Owner }) {
+		r.emit(SendToPeer{open.Endpoint, relayprotocol.PeerMessage{Kind: relayprotocol.PeerRelease, RequestDigest: j.RequestDigest}})
+	}
 }
 
 // addLoggedRuns takes the replicas of an ack or extension. The relay offers the job also to those that the log or another
 // relay has chosen, so that they need no seat either.
 func (r *Relay) addLoggedRuns(j *job, proof *deviceprotocol.Answer, replicas []record.Endpoint) {
 	for _, endpoint := range replicas {
-		logged := j.findRun(endpoint.TLSKey)
+		logged := j.findRun(endpoint.Worker.Owner, endpoint.TLSKey)
 		if logged == nil || logged.Worker != endpoint.Worker {
 			logged = r.addRun(j, endpoint, true)
 			r.sendOffer(j, logged, []record.WorkerID{endpoint.Worker})

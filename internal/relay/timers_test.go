@@ -58,7 +58,7 @@ func (g *eventGenerator) addPeerEvents(peer record.Endpoint, digest record.Diges
 	}
 	vote := &payload.Vote{Vote: record.Vote{RequestDigest: digest, Worker: peer.Worker, Output: []byte(chooseOne(g.random, "a", "a", "b"))}, Key: peer.TLSKey}
 	for _, message := range []relayprotocol.PeerMessage{
-		{Kind: relayprotocol.PeerReply, Verdict: verdict, HasInput: g.random.IntN(4) == 0, WaitMs: chooseOne[uint32](g.random, 0, 500), LinkWaitUs: chooseOne[uint32](g.random, 0, 200_000)},
+		{Kind: relayprotocol.PeerReply, Owner: peer.Worker.Owner, Verdict: verdict, HasInput: g.random.IntN(4) == 0, WaitMs: chooseOne[uint32](g.random, 0, 500), LinkWaitUs: chooseOne[uint32](g.random, 0, 200_000)},
 		{Kind: chooseOne(g.random, relayprotocol.PeerVote, relayprotocol.PeerVote, relayprotocol.PeerHeartbeat, relayprotocol.PeerProofRequest), Vote: vote},
 	} {
 		message.RequestDigest = digest

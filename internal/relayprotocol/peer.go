@@ -64,6 +64,8 @@ type PeerMessage struct {
 	Verdict          Verdict
 	RunCount, WaitMs uint32
 	HasInput         bool
+	// Owner is the sender's. Its key does not tell, since anyone can enroll that.
+	Owner record.Owner
 	// LinkWaitUs is how much later than on an idle link, and without pauses of the machine, a streamed input would arrive.
 	LinkWaitUs uint32
 	// Vote belongs to PeerVote.
@@ -99,6 +101,7 @@ func (m *PeerMessage) Code(c *codec.Codec) {
 			})
 		}
 	case PeerReply:
+		m.Owner.Code(c)
 		codec.Enum(c, "verdict", &m.Verdict, Accepted, Declined)
 		c.Uint32(&m.RunCount)
 		c.Uint32(&m.WaitMs)

@@ -120,7 +120,7 @@ func (r *faultyReplica) selectFalseReply(relayOwner record.Owner, requestDigest 
 // busy, without any run, until the relay's offers may queue.
 func (r *faultyReplica) filterOffer(relayKey record.PublicKey, offer *relayprotocol.PeerMessage) bool {
 	relayOwner := offer.Request.JobID.Device.Owner
-	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Verdict: relayprotocol.Busy}
+	reply := &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Owner: r.self.Owner, Verdict: relayprotocol.Busy}
 	switch overstater, lie := r.findOverstater(relayOwner, offer.RequestDigest), r.findLoadLie(relayOwner); {
 	case overstater != nil && offer.MayQueue:
 		r.overstatedJobs.storeValue(offer.RequestDigest, overstater)
