@@ -82,7 +82,7 @@ func TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed(t *testing.T) {
 	}))
 	defer receiver.Close()
 	cursor := feed.FormatCursor(c.Manifest.ID(), feed.Origin)
-	startGateway("data_directory = 'new-data'\n", fmt.Sprintf("[[webhooks]]\nname = 'a'\nurl = '%s'\nreader_directory = 'reader'\nfirst_cursor = '%s'\n", receiver.URL, cursor))
+	process = startGateway("data_directory = 'new-data'\n", fmt.Sprintf("[[webhooks]]\nname = 'a'\nurl = '%s'\nreader_directory = 'reader'\nfirst_cursor = '%s'\n", receiver.URL, cursor))
 	require.Contains(t, post(http.StatusOK, "wait=2m"), "owner0/device/3")
 	receiveEvent := func() (event string) {
 		select {
@@ -100,4 +100,20 @@ func TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed(t *testing.T) {
 		event = receiveEvent()
 	}
 	require.Contains(t, event, "tallyport.job.certified owner0/device/3")
+	process.kill()
+
+	// A job that has only waited for its device's enrollment cannot be the archived one.
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "device")))
+	token = run("gateway", "add", "--config", "gateway.toml", "--name", "device", "--kernel", "cold-chain")
+	process = startGateway("data_directory = 'rekeyed-data'\n", "")
+	require.Contains(t, post(http.StatusAccepted, "key=b&wait=2m"), "not authorized")
+	process.kill()
+	keys := run("gateway", "list", "--config", "gateway.toml")
+	require.NoError(t, os.WriteFile(filepath.Join(c.Directory, "keys.csv"), []byte(keys), 0o644))
+	run("device", "enroll", "--config", c.GetConfigPath(c.Nodes[0]), "--csv", "keys.csv", "--replace")
+	for _, seat := range c.Nodes[:record.OwnerCount] {
+		waitForSuccess(c.ctx, t, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", fmt.Sprint(seat.Owner), "owner0/device/3")
+	}
+	startGateway("data_directory = 'rekeyed-data'\n", "")
+	require.Contains(t, post(http.StatusOK, "key=b&wait=2m"), "owner0/device/4")
 }

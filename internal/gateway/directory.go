@@ -20,7 +20,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
@@ -39,6 +38,8 @@ const (
 	// scanIntervalPerDevice keeps idle scans of many inboxes below a quarter of a core.
 	scanIntervalPerDevice = 200 * time.Microsecond
 	maxParallelScans      = 8
+	// idlePauseFactor keeps idle scans of one large inbox below a fifth of a core.
+	idlePauseFactor = 4
 	// maxOpenFiles bounds a device's claimed files. The others wait in its inbox.
 	maxOpenFiles = 1024
 	// maxFileRetryDelay bounds the delay between attempts at a file that met an error.
@@ -54,8 +55,14 @@ type inbox struct {
 	// observed holds the files of the last scan, by path.
 	observed  map[string]*inboxFile
 	scanIndex uint64
-	// openJobCount counts the claimed files without a written result.
-	openJobCount atomic.Int64
+	// readOnlyDirectories holds when a claim in each has failed.
+	readOnlyDirectories map[string]time.Time
+
+	// isBlocked and waitingFileCount describe the last scan.
+	isScanning, isBlocked atomic.Bool
+	waitingFileCount      atomic.Int64
+	// openJobCount counts the claimed files without a written result, and blockedJobCount those that have met an error since their jobs ended.
+	openJobCount, blockedJobCount atomic.Int64
 
 	mutex sync.Mutex
 	// openPaths holds the claimed files that have a job. It is guarded by mutex, which also serializes the choice of results' names.
@@ -68,12 +75,16 @@ func (g *gateway) watchDirectory(ctx context.Context) error {
 	}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	inboxes, warnings := map[string]*inbox{}, rate.Sometimes{Interval: warningInterval}
 	getInbox := func(name string) *inbox {
-		if inboxes[name] == nil {
-			inboxes[name] = &inbox{gateway: g, deviceName: name, goroutines: &goroutines, warnings: rate.Sometimes{Interval: warningInterval}, openPaths: map[string]bool{}}
+		known, isKnown := g.inboxes.Load(name)
+		if !isKnown {
+			known = &inbox{
+				gateway: g, deviceName: name, goroutines: &goroutines, warnings: rate.Sometimes{Interval: warningInterval},
+				openPaths: map[string]bool{}, readOnlyDirectories: map[string]time.Time{},
+			}
+			g.inboxes.Store(name, known)
 		}
-		return inboxes[name]
+		return known.(*inbox)
 	}
 	claimedJobs, err := g.outbox.ListClaimedJobs()
 	if err != nil {
@@ -83,29 +94,53 @@ func (g *gateway) watchDirectory(ctx context.Context) error {
 		deviceName, _ := claimed.Job.GetKey()
 		getInbox(deviceName).startFinishing(ctx, claimed)
 	}
+	slots, warnings := make(chan struct{}, maxParallelScans), rate.Sometimes{Interval: warningInterval}
 	for {
 		entries, err := os.ReadDir(g.config.Directory.Path)
 		if err != nil {
 			warnings.Do(func() { g.logger.Warn("cannot list the watched directory", "error", err) })
 		}
-		var scans errgroup.Group
-		scans.SetLimit(maxParallelScans)
 		for _, entry := range entries {
-			name := entry.Name()
-			if record.ValidateName(name) != nil || entry.Type().IsRegular() {
+			if record.ValidateName(entry.Name()) != nil || entry.Type().IsRegular() {
 				continue
 			}
-			current := getInbox(name)
-			scans.Go(func() error {
-				current.warnSometimes(current.scan(ctx))
-				return nil
-			})
+			// No device waits for another's scan.
+			if current := getInbox(entry.Name()); current.isScanning.CompareAndSwap(false, true) {
+				slots <- struct{}{}
+				goroutines.Go(func() {
+					defer current.isScanning.Store(false)
+					pause := current.runScan(ctx)
+					if <-slots; pause > minScanInterval {
+						precisetimer.SleepUnlessCanceled(ctx, pause)
+					}
+				})
+			}
 		}
-		_ = scans.Wait() // No scan returns an error.
 		if !precisetimer.SleepUnlessCanceled(ctx, max(minScanInterval, time.Duration(len(entries))*scanIntervalPerDevice)) {
 			return nil
 		}
 	}
+}
+
+// runScan scans the inbox and updates its metrics. It returns the least time until the next scan.
+func (b *inbox) runScan(ctx context.Context) (pause time.Duration) {
+	startedAt := time.Now()
+	isBlocked, err := b.scan(ctx)
+	b.warnSometimes(err)
+	var waitingCount int64
+	hasNewFile := false
+	for _, file := range b.observed {
+		if !b.hasSettled(file, startedAt) {
+			hasNewFile = true
+		} else if !b.isOpen(file.path) {
+			waitingCount++
+		}
+	}
+	b.isBlocked.Store(isBlocked)
+	if b.waitingFileCount.Store(waitingCount); hasNewFile || b.openJobCount.Load() > 0 {
+		return 0
+	}
+	return idlePauseFactor * time.Since(startedAt)
 }
 
 func (b *inbox) warnSometimes(err error) {
@@ -119,39 +154,60 @@ func (b *inbox) openRoot() (*os.Root, error) {
 	return os.OpenRoot(filepath.Join(b.config.Directory.Path, b.deviceName))
 }
 
-// scan submits the files that have settled, oldest first.
-func (b *inbox) scan(ctx context.Context) (failures error) {
+// scan submits the files that have settled, oldest first. isBlocked is true after any error but that of an incomplete file.
+func (b *inbox) scan(ctx context.Context) (isBlocked bool, failures error) {
 	root, err := b.openRoot()
 	if err != nil {
-		return err
+		return true, err
 	}
 	defer root.Close()
 	failures = b.observeFiles(root)
+	isBlocked = failures != nil && !errors.Is(failures, fs.ErrNotExist)
 	files := b.listReadyFiles(time.Now())
 	if len(files) == 0 {
-		return failures
+		return isBlocked, failures
 	}
 	device, err := b.devices.FindDevice(b.deviceName)
 	if err == nil && device.Kernel == "" {
 		err = errors.New(`the device has no default kernel; set one with "tallyport gateway add --kernel"`)
 	}
 	if err != nil {
-		return err
+		return true, err
 	}
+	maps.DeleteFunc(b.readOnlyDirectories, func(_ string, failedAt time.Time) bool { return time.Since(failedAt) > maxFileRetryDelay })
 	for _, file := range files {
 		if ctx.Err() != nil || b.openJobCount.Load() >= maxOpenFiles {
 			break
+		} else if _, isReadOnly := b.readOnlyDirectories[path.Dir(file.path)]; isReadOnly {
+			isBlocked = true
+			continue
 		}
 		content, err := file.claim(root)
+		if err == nil {
+			if err = b.submitFile(ctx, root, device, file, content); err != nil {
+				return true, errors.Join(failures, err) // Later files must not overtake this one.
+			}
+			continue
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", file.path, err))
+		isBlocked = isBlocked || !errors.Is(err, errStillWritten) && !errors.Is(err, errTruncated) && !errors.Is(err, fs.ErrNotExist)
 		if isOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-			return errors.Join(failures, err) // The cause is not in the file, so later ones must not overtake it.
-		} else if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", file.path, err))
-		} else if err := b.submitFile(ctx, root, device, file, content); err != nil {
-			return errors.Join(failures, err) // Later files must not overtake this one.
+			break // The cause is not in the file, so later ones must not overtake it.
+		} else if errors.Is(err, errDirectoryReadOnly) {
+			b.readOnlyDirectories[path.Dir(file.path)] = time.Now()
 		}
 	}
-	return failures
+	return isBlocked, failures
+}
+
+func (b *inbox) isOpen(filePath string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.openPaths[filePath]
+}
+
+func (b *inbox) hasSettled(file *inboxFile, now time.Time) bool {
+	return file.firstScanIndex < b.scanIndex && now.Sub(file.unchangedSince) >= b.config.Directory.SettleTime.Duration
 }
 
 func (b *inbox) setOpen(filePath string, isOpen bool) {
@@ -184,6 +240,7 @@ func (b *inbox) observeFiles(root *os.Root) error {
 		if file == nil || file.path != filePath || !isSameVersion(file.info, info) { // A claim changes the path, and a new file may reuse its inode.
 			file = &inboxFile{path: filePath, info: info, unchangedSince: time.Now(), firstScanIndex: b.scanIndex}
 		}
+		file.updateSummary(root, previous[filePath])
 		b.observed[filePath] = file
 		return nil
 	})
@@ -226,7 +283,7 @@ func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
 	})
 	firstUnsettledScanIndex := uint64(math.MaxUint64)
 	for _, file := range files {
-		if file.firstScanIndex == b.scanIndex || now.Sub(file.unchangedSince) < b.config.Directory.SettleTime.Duration {
+		if !b.hasSettled(file, now) {
 			firstUnsettledScanIndex = min(firstUnsettledScanIndex, file.firstScanIndex)
 		} else if !file.isTruncated && file.firstScanIndex+1 < firstUnsettledScanIndex {
 			ready = append(ready, file)
@@ -238,6 +295,10 @@ func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
 // submitFile returns an error if the claimed file must be submitted again.
 func (b *inbox) submitFile(ctx context.Context, root *os.Root, device *Device, file *inboxFile, content []byte) error {
 	b.observed[file.path] = file
+	if file.summary.isSplicedIn(content) {
+		b.warnSometimes(b.refuseFile(root, file, errSpliced))
+		return nil
+	}
 	name := file.getName()
 	request := jobRequest{origin: fmt.Sprint(file.info.ModTime().UnixNano(), " ", name)}
 	if stem := strings.TrimSuffix(path.Base(name), path.Ext(name)); len(stem) <= record.MaxReferenceBytes && utf8.ValidString(stem) {

@@ -50,7 +50,7 @@ func (x *exchange) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// writeJob responds with the job's result, or stores the job once wait or the request has ended.
+// writeJob responds with the job's result, or stores the job once wait or the request has ended. After an error the job still runs.
 func (x *exchange) writeJob(job *outbox.Job, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(x.request.Context(), wait)
 	defer cancel()

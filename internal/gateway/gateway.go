@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +43,11 @@ type gateway struct {
 	outbox     *outbox.Outbox
 	metrics    *metrics
 	fileSystem vfs.FS
+	// lastManifestPoll is nil before the first.
+	lastManifestPoll atomic.Pointer[manifestPoll]
+	unstoredJobs     unstoredJobs
+	// inboxes maps a device's name to its *inbox.
+	inboxes sync.Map
 }
 
 // Run serves until ctx ends. It then stores the open jobs, which the next call continues.
@@ -53,11 +60,13 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 	if len(services) == 0 {
 		return errors.New("the configuration has nothing to serve; add an [http], [directory], [mqtt] or [[webhooks]] table")
 	}
-	g.client = client.New(settings.Consortium, client.Options{Dialer: options.Dialer, Logger: options.Logger, Tracer: options.Tracer})
+	clientOptions := client.Options{Dialer: options.Dialer, Logger: options.Logger, Tracer: options.Tracer}
+	g.client = client.New(settings.Consortium, clientOptions)
 	defer g.client.Close()
 	var err error
 	if g.outbox, err = outbox.Open(outbox.Options{
 		FS: options.FS, Directory: settings.DataDirectory, Client: g.client, LoadIdentity: g.devices.LoadIdentity, Logger: options.Logger,
+		NewClient:        func() *client.Client { return client.New(g.client.GetManifest(), clientOptions) },
 		InputMemoryBytes: int64(settings.InputMemoryMiB) << 20, MinFreeBytes: uint64(settings.MinFreeMiB) << 20, Retention: settings.Retention.Duration,
 		MaxOpenJobs: int(settings.MaxOpenJobs), MaxDeviceOpenJobs: int(settings.MaxDeviceOpenJobs),
 	}); err != nil {

@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,6 +192,12 @@ func (f *fixture) waitForStatusCode(expected int, device testDevice, target stri
 // waitForMetric waits for a line of the metrics of startInProcess, without the common prefix.
 func (f *fixture) waitForMetric(line string) {
 	f.t.Helper()
+	f.waitForMetricName(line + "\n")
+}
+
+// waitForMetricName waits for a line that starts with line.
+func (f *fixture) waitForMetricName(line string) {
+	f.t.Helper()
 	f.waitUntil(func() error {
 		received, err := f.httpClient.Get("http://" + f.metricsAddress + "/metrics")
 		if err != nil {
@@ -198,7 +205,7 @@ func (f *fixture) waitForMetric(line string) {
 		}
 		defer received.Body.Close()
 		text, err := io.ReadAll(received.Body)
-		if !strings.Contains(string(text), "\ntallyport_gateway_"+line+"\n") {
+		if !strings.Contains(string(text), "\ntallyport_gateway_"+line) {
 			return fmt.Errorf("%q is not among:\n%s", line, text)
 		}
 		return err
@@ -254,9 +261,15 @@ type uplink struct {
 	mutex       sync.Mutex
 	isBlocked   func(address string) bool
 	connections []net.Conn
+	// isStalled makes each dial wait for its timeout.
+	isStalled atomic.Bool
 }
 
 func (u *uplink) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if u.isStalled.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.isBlocked != nil && u.isBlocked(address) {
@@ -281,14 +294,26 @@ func (u *uplink) setFilter(isBlocked func(address string) bool) {
 
 func isAnyAddress(string) bool { return true }
 
-// limitedDisk reports 1 TiB of free space, unless freeBytes is set.
+// limitedDisk reports 1 TiB of free space, unless freeBytes or usesRealUsage is set.
 type limitedDisk struct {
 	vfs.FS
-	freeBytes atomic.Pointer[uint64]
+	freeBytes     atomic.Pointer[uint64]
+	usesRealUsage bool
+	// failsInputFiles imitates another writer that fills the disk after each check.
+	failsInputFiles atomic.Bool
 }
 
-func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if freeBytes := d.freeBytes.Load(); freeBytes != nil {
+func (d *limitedDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.failsInputFiles.Load() && filepath.Base(filepath.Dir(path)) == "inputs" {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, category)
+}
+
+func (d *limitedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.usesRealUsage {
+		return d.FS.GetDiskUsage(path)
+	} else if freeBytes := d.freeBytes.Load(); freeBytes != nil {
 		return vfs.DiskUsage{AvailBytes: *freeBytes}, nil
 	}
 	return vfs.DiskUsage{AvailBytes: 1 << 40}, nil
@@ -305,8 +330,9 @@ type response struct {
 
 // notice has the fields of a refusal, and those that a certificate shares with it.
 type notice struct {
-	Status, Key, Code, Reason string
-	JobID                     string `json:"job_id"`
+	Status, Key, Code, Reason, Topic string
+	InputSHA256                      string `json:"input_sha256"`
+	JobID                            string `json:"job_id"`
 }
 
 func parseNotice(t *testing.T, content []byte) (parsed notice) {

@@ -45,6 +45,11 @@ func (g *gateway) serveHTTP(ctx context.Context) (err error) {
 	mux.HandleFunc("GET "+jobsPath+"/{key}", g.newHandler(g.handleGet))
 	mux.HandleFunc("OPTIONS /", handlePreflight)
 	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && request.URL.Path == jobsPath+"//" { // A wildcard does not match %2F alone.
+			request.SetPathValue("key", "/")
+			g.newHandler(g.handleGet)(response, request)
+			return
+		}
 		g.writeRefusal(newExchange(response, request), errUnknownRoute)
 	})
 	g.addHealthRoutes(mux)
@@ -128,7 +133,7 @@ func parsePost(request *http.Request) (parsed jobRequest, wait time.Duration, _ 
 	if parsed, err = parseJobRequest(options); err != nil {
 		return parsed, 0, err
 	} else if parsed.key == "" {
-		parsed.key = rand.Text()
+		parsed.key, parsed.hasRandomKey = rand.Text(), true
 	}
 	if contentType := request.Header.Get("Content-Type"); strings.HasPrefix(strings.ToLower(contentType), "multipart/") {
 		_, parameters, _ := mime.ParseMediaType(contentType) // An error leaves no boundary.
@@ -158,7 +163,15 @@ func (g *gateway) handlePost(x *exchange, device *Device) error {
 	if err != nil {
 		return err
 	}
-	return x.writeJob(job, wait)
+	_, x.key = job.GetKey()
+	g.unstoredJobs.remove(device.Name, x.key)
+	if err := x.writeJob(job, wait); err != nil {
+		if parsed.hasRandomKey {
+			g.unstoredJobs.add(device.Name, x.key, parsed.computeDigest())
+		}
+		x.writeRefusal(g.reportUnstoredJob(x.key, parsed.hasRandomKey, err))
+	}
+	return nil
 }
 
 func (g *gateway) handleGet(x *exchange, device *Device) error {
@@ -172,7 +185,11 @@ func (g *gateway) handleGet(x *exchange, device *Device) error {
 	if err != nil {
 		return err
 	}
-	return x.writeJob(job, wait)
+	g.unstoredJobs.remove(device.Name, x.key)
+	if err := x.writeJob(job, wait); err != nil {
+		x.writeRefusal(g.reportUnstoredJob(x.key, false, err))
+	}
+	return nil
 }
 
 func (g *gateway) writeRefusal(x *exchange, err error) {

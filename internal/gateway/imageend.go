@@ -29,7 +29,7 @@ func isTruncated(content []byte) bool {
 		return false
 	}
 	for rest := content; ; {
-		imageBytes, lastImageOffset := measureJPEG(rest)
+		_, imageBytes, lastImageOffset := measureJPEG(rest)
 		if imageBytes < 0 {
 			return true
 		} else if lastImageOffset >= int64(imageBytes) {
@@ -42,8 +42,9 @@ func isTruncated(content []byte) bool {
 	}
 }
 
-// measureJPEG returns the length of the first image in content, or -1 if that has no end. lastImageOffset is 0 unless that image lists others.
-func measureJPEG(content []byte) (imageBytes int, lastImageOffset int64) {
+// measureJPEG returns the lengths of the first image in content and of its headers. imageBytes is -1 if it has no end.
+// lastImageOffset is 0 unless that image lists others.
+func measureJPEG(content []byte) (headerBytes, imageBytes int, lastImageOffset int64) {
 	var index []byte
 	var indexOffset int
 	// A thumbnail has an end marker too, so skip the segments before the first scan.
@@ -61,14 +62,14 @@ func measureJPEG(content []byte) (imageBytes int, lastImageOffset int64) {
 	}
 	endIndex := bytes.Index(rest, []byte(jpegEnd))
 	if endIndex < 0 {
-		return -1, 0
+		return 0, -1, 0
 	}
 	imageBytes = len(content) - len(rest) + endIndex + len(jpegEnd)
 	// An editor may keep the index, change the first image and drop the others.
 	if firstImageBytes, lastOffset := parseImageIndex(index); firstImageBytes == int64(imageBytes) && lastOffset > 0 {
 		lastImageOffset = int64(indexOffset) + lastOffset
 	}
-	return imageBytes, lastImageOffset
+	return len(content) - len(rest), imageBytes, lastImageOffset
 }
 
 // parseImageIndex reads the MP Index IFD. lastOffset is relative to index. Both results are 0 for a malformed one.

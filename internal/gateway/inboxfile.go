@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 )
 
@@ -28,17 +29,25 @@ const (
 // claimPattern matches the name of a claimed file, with the claim's ID and the original name.
 var claimPattern = regexp.MustCompile(`(?s)^\.tallyport-([0-9a-f]{8})-(.+)$`)
 
+// claimDirectoryPattern matches the directory that holds a claimed file whose name is too long for the prefix.
+var claimDirectoryPattern = regexp.MustCompile(`^\.tallyport-([0-9a-f]{8})$`)
+
+// maxNameBytes is NAME_MAX.
+const maxNameBytes = 255
+
 // temporaryExtensions are those under which upload clients and editors write.
 var temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filepart", ".crdownload"}
 
 var (
-	errStillWritten   = errors.New("it is still being written")
-	errWritersUnknown = errors.New("the system does not tell whether it is open for writing")
-	errTruncated      = errors.New("it is empty, or an image without its end; it waits for the rest")
+	errStillWritten      = errors.New("it is still being written")
+	errWritersUnknown    = errors.New("the system does not tell whether it is open for writing")
+	errSpliced           = fmt.Errorf("%w: an upload overwrote the start of an earlier image of this name, and left its end", outbox.ErrIncompleteInput)
+	errDirectoryReadOnly = errors.New("the gateway may not write to its directory; give that a default ACL, or the uploading user a umask of 002")
+	errTruncated         = errors.New("it is empty, or an image without its end; it waits for the rest")
 )
 
 func isTemporaryName(name string) bool {
-	return !claimPattern.MatchString(name) && (name[0] == '.' || strings.HasSuffix(name, "~") || slices.Contains(temporaryExtensions, strings.ToLower(path.Ext(name))))
+	return !claimPattern.MatchString(name) && !claimDirectoryPattern.MatchString(name) && (name[0] == '.' || strings.HasSuffix(name, "~") || slices.Contains(temporaryExtensions, strings.ToLower(path.Ext(name))))
 }
 
 func isOutOfSpace(err error) bool {
@@ -54,6 +63,8 @@ type inboxFile struct {
 	unchangedSince time.Time
 	firstScanIndex uint64
 	isTruncated    bool
+	// summary is nil until the file has been read with its present size.
+	summary *imageSummary
 }
 
 // parseClaim returns the original path below the inbox. claimID is empty before the claim.
@@ -61,6 +72,10 @@ func parseClaim(filePath string) (name, claimID string) {
 	directory, base := path.Split(strings.TrimPrefix(filePath, inboxName+"/"))
 	if match := claimPattern.FindStringSubmatch(base); match != nil {
 		return directory + match[2], match[1]
+	}
+	parent, directoryName := path.Split(strings.TrimSuffix(directory, "/"))
+	if match := claimDirectoryPattern.FindStringSubmatch(directoryName); match != nil {
+		return parent + base, match[1]
 	}
 	return directory + base, ""
 }
@@ -123,16 +138,35 @@ func (f *inboxFile) claim(root *os.Root) (content []byte, _ error) {
 	return content, syncDirectories(root, path.Dir(f.path))
 }
 
-func (f *inboxFile) renameToClaim(root *os.Root) error {
-	for {
-		claimedPath := path.Join(path.Dir(f.path), fmt.Sprintf(".tallyport-%08x-%s", rand.Uint32(), path.Base(f.path)))
-		if _, err := root.Lstat(claimedPath); err == nil {
-			continue
-		} else if err := root.Rename(f.path, claimedPath); err != nil {
-			return err
+func (f *inboxFile) renameToClaim(root *os.Root) (err error) {
+	directory, base := path.Split(f.path)
+	var claimedPath string
+	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
+		prefix := fmt.Sprintf(".tallyport-%08x", rand.Uint32())
+		if claimedPath = directory + prefix + "-" + base; len(prefix+"-"+base) > maxNameBytes {
+			claimedPath, err = path.Join(directory, prefix, base), root.Mkdir(directory+prefix, 0o777)
+		} else if _, err = root.Lstat(claimedPath); err == nil {
+			err = fs.ErrExist
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = nil
 		}
+	}
+	if err == nil {
+		err = root.Rename(f.path, claimedPath)
+	}
+	if err == nil {
 		f.path = claimedPath
 		return nil
+	} else if removeClaimDirectory(root, claimedPath); errors.Is(err, syscall.EACCES) {
+		return errDirectoryReadOnly
+	}
+	return err
+}
+
+// removeClaimDirectory removes the directory of claimedPath if that is an empty one of a claim.
+func removeClaimDirectory(root *os.Root, claimedPath string) {
+	if directory := path.Dir(claimedPath); claimDirectoryPattern.MatchString(path.Base(directory)) {
+		_ = root.Remove(directory)
 	}
 }
 

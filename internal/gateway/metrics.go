@@ -69,7 +69,13 @@ func (g *gateway) collectMetrics(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, value)
 	}
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
-	stats := g.outbox.GetStats()
+	stats, waitingFileCount := g.outbox.GetStats(), int64(0)
+	for _, value := range g.inboxes.Range {
+		current := value.(*inbox)
+		if waitingFileCount += current.waitingFileCount.Load(); current.isBlocked.Load() || current.blockedJobCount.Load() > 0 {
+			stats.BlockedDevices[current.deviceName] = true
+		}
+	}
 	add(counter, "jobs_accepted_total", "Jobs accepted.", float64(stats.AcceptedCount))
 	add(counter, "jobs_certified_total", "Jobs that ended with a certified output.", float64(stats.CertifiedCount))
 	add(counter, "jobs_failed_total", "Jobs that ended without one.", float64(stats.FailedCount))
@@ -79,7 +85,8 @@ func (g *gateway) collectMetrics(metrics chan<- prometheus.Metric) {
 	add(gauge, "open_jobs", "Jobs without a result.", float64(stats.OpenCount))
 	add(gauge, "oldest_open_job_seconds", "Age of the oldest job without a result.", stats.OldestOpenAge.Seconds())
 	add(gauge, "devices", "Devices that have had a job or a request since the start.", float64(stats.DeviceCount))
-	add(gauge, "blocked_devices", "Devices whose next job met an error, such as a missing enrollment.", float64(stats.BlockedDeviceCount))
+	add(gauge, "blocked_devices", "Devices whose next job met an error, such as a missing enrollment.", float64(len(stats.BlockedDevices)))
+	add(gauge, "waiting_files", "Settled files of the watched directory that have no job.", float64(waitingFileCount))
 	add(gauge, "connections", "Open HTTP connections of devices.", float64(g.metrics.connectionCount.Load()))
 	add(gauge, "disk_free_bytes", "Free space of the data directory.", float64(stats.FreeBytes))
 	add(gauge, "disk_min_free_bytes", "Free space below which new jobs are refused.", float64(uint64(g.config.MinFreeMiB)<<20))

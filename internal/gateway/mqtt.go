@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,10 +13,13 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/autopaho"
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+	"github.com/eclipse/paho.golang/paho/session/state"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -29,9 +33,8 @@ const (
 	// maxUnackedMessages bounds the messages that the broker sends ahead. With ackInterval, it allows 25,000 a second.
 	maxUnackedMessages = 256
 	ackInterval        = 10 * time.Millisecond
-	// maxPendingPublications bounds the replies that wait for the broker's ack.
+	// maxPendingPublications bounds the results, and separately the notices, that wait for the broker's ack.
 	maxPendingPublications = 256
-	keepAliveSeconds       = 20
 	brokerRetryInterval    = time.Second
 	// skipRetained is the Retain Handling with which a subscription gets no old message, which would be another job at each start.
 	skipRetained = 2
@@ -45,11 +48,13 @@ type mqttSource struct {
 	*gateway
 	ctx context.Context
 	// connection is set once started is closed.
-	connection   *autopaho.ConnectionManager
-	started      chan struct{}
-	publications *semaphore.Weighted
-	warnings     rate.Sometimes
-	goroutines   sync.WaitGroup
+	connection *autopaho.ConnectionManager
+	started    chan struct{}
+	// link is the last connection.
+	link                                   atomic.Pointer[brokerLink]
+	resultPublications, noticePublications *semaphore.Weighted
+	warnings                               rate.Sometimes
+	goroutines                             sync.WaitGroup
 }
 
 func (g *gateway) serveMQTT(ctx context.Context) error {
@@ -58,7 +63,8 @@ func (g *gateway) serveMQTT(ctx context.Context) error {
 		return err
 	}
 	s := &mqttSource{
-		gateway: g, ctx: ctx, started: make(chan struct{}), publications: semaphore.NewWeighted(maxPendingPublications), warnings: rate.Sometimes{Interval: warningInterval},
+		gateway: g, ctx: ctx, started: make(chan struct{}), warnings: rate.Sometimes{Interval: warningInterval},
+		resultPublications: semaphore.NewWeighted(maxPendingPublications), noticePublications: semaphore.NewWeighted(maxPendingPublications),
 	}
 	if s.connection, err = autopaho.NewConnection(ctx, s.newClientConfig()); err != nil {
 		return err
@@ -77,7 +83,7 @@ func (s *mqttSource) newClientConfig() autopaho.ClientConfig {
 	return autopaho.ClientConfig{
 		ServerUrls: []*url.URL{broker.URL}, TlsCfg: &tls.Config{RootCAs: broker.RootCAs, ServerName: broker.URL.Hostname()},
 		ConnectUsername: s.config.MQTT.Username, ConnectPassword: broker.Password,
-		KeepAlive: keepAliveSeconds, ReconnectBackoff: autopaho.NewConstantBackoff(brokerRetryInterval),
+		AttemptConnection: s.dialBroker, KeepAlive: keepAliveSeconds, ReconnectBackoff: autopaho.NewConstantBackoff(brokerRetryInterval),
 		SessionExpiryInterval: math.MaxUint32, // The broker queues jobs for as long as the gateway is away.
 		ConnectPacketBuilder: func(packet *paho.Connect, _ *url.URL) (*paho.Connect, error) {
 			packet.Properties.ReceiveMaximum = new(uint16(maxUnackedMessages))
@@ -94,6 +100,8 @@ func (s *mqttSource) newClientConfig() autopaho.ClientConfig {
 		OnConnectError: func(err error) { s.warnSometimes("cannot connect to the MQTT broker", err) },
 		ClientConfig: paho.ClientConfig{
 			ClientID: s.config.MQTT.ClientID, EnableManualAcknowledgment: true, SendAcksInterval: ackInterval,
+			Session: observedSession{state.NewInMemory(), s}, PingHandler: pinger{paho.NewDefaultPinger()},
+			PacketTimeout:     math.MaxInt64, // A timeout leaves a message in the session, so another attempt would only add a copy.
 			OnPublishReceived: []func(paho.PublishReceived) (bool, error){s.handleMessage},
 		},
 	}
@@ -125,11 +133,17 @@ func (s *mqttSource) subscribeToJobs(connection *autopaho.ConnectionManager) {
 // handleMessage is called for one message at a time, which keeps each device's order. The syncs of many overlap.
 func (s *mqttSource) handleMessage(received paho.PublishReceived) (bool, error) {
 	<-s.started
-	if s.ctx.Err() != nil {
+	link, message := s.link.Load(), received.Packet
+	arrived := arrival{payload: message.Payload, receivedAt: time.Now()}
+	if message.QoS > 0 {
+		arrived = <-link.arrivals
+		defer link.readAhead.Release(arrived.heldBytes)
+	}
+	if s.ctx.Err() != nil || link.hasSkippedMessage && message.QoS > 0 {
 		return true, nil
 	}
 	// An ack fails only after a disconnection. The broker then sends the message again.
-	message, ack := received.Packet, func() { _ = received.Client.Ack(received.Packet) }
+	ack := func() { _ = received.Client.Ack(message) }
 	topic, hasPrefix := strings.CutPrefix(message.Topic, s.config.MQTT.TopicPrefix+"/")
 	deviceName, levels, _ := strings.Cut(topic, "/")
 	kind, options, _ := strings.Cut(levels, "/")
@@ -138,65 +152,110 @@ func (s *mqttSource) handleMessage(received paho.PublishReceived) (bool, error) 
 		ack()
 		return true, nil
 	}
-	job, key, err := s.acceptMessage(deviceName, options, message)
-	s.goroutines.Go(func() {
-		if job != nil {
-			err = job.StoreForDelivery()
-			s.goroutines.Go(func() { s.deliverResult(job) })
+	job, key, err := s.acceptMessage(deviceName, options, message, arrived)
+	for delay := ackInterval; errors.Is(err, outbox.ErrTooManyJobs) || errors.Is(err, outbox.ErrDiskFull); delay = min(2*delay, brokerRetryInterval) {
+		// No device has room. The broker keeps this message and the later ones.
+		s.reportWaiting(err)
+		if !precisetimer.SleepUnlessCanceled(link.ctx, delay) {
+			link.hasSkippedMessage = true
+			return true, nil
 		}
-		if err == nil || s.publishReply(deviceName, key, s.reportRefusal(sourceMQTT, key, err).encode(), false) {
+		job, key, err = s.acceptMessage(deviceName, options, message, arrived)
+	}
+	if err == nil {
+		s.goroutines.Go(func() { s.serveJob(job, ack) })
+		return true, nil
+	}
+	refusal := s.reportRefusal(sourceMQTT, key, err)
+	refusal.Topic, refusal.InputSHA256 = message.Topic, fmt.Sprintf("%x", sha256.Sum256(arrived.payload))
+	s.goroutines.Go(func() {
+		if s.publishNotice(deviceName, refusal) {
 			ack()
 		}
 	})
 	return true, nil
 }
 
+// reportWaiting counts each attempt as a refusal, as for a file that waits.
+func (s *mqttSource) reportWaiting(err error) {
+	s.metrics.refusals.WithLabelValues(sourceMQTT, newRefusal("", err).Code).Inc()
+	s.warnSometimes("messages wait at the MQTT broker", err)
+}
+
 // acceptMessage also returns the key that the topic states, if it is valid.
-func (s *mqttSource) acceptMessage(deviceName, optionText string, message *paho.Publish) (_ *outbox.Job, key string, _ error) {
+func (s *mqttSource) acceptMessage(deviceName, optionText string, message *paho.Publish, arrived arrival) (_ *outbox.Job, key string, _ error) {
 	options, optionError := parseOptions(optionText, jobOptionNames)
 	request, requestError := parseJobRequest(options)
 	device, deviceError := s.devices.FindDevice(deviceName)
-	if err := cmp.Or(deviceError, optionError, requestError); err != nil {
+	var storeError error
+	if arrived.isNewest {
+		storeError = s.outbox.WritePacketID(message.PacketID)
+	}
+	if err := cmp.Or(deviceError, optionError, requestError, storeError); err != nil {
 		return nil, request.key, err
 	}
 	// The broker repeats a message under its packet ID. It never repeats one with QoS 0, which has none.
 	if request.origin = fmt.Sprint(message.PacketID, " ", optionText); message.QoS == 0 {
 		request.origin = rand.Text()
+	} else if request.derivedKeyKind = outbox.KeyDerivedNew; arrived.mayRepeat {
+		request.derivedKeyKind = outbox.KeyDerived
 	}
-	job, err := s.acceptJob(s.ctx, device, &request, bytes.NewReader(message.Payload), int64(len(message.Payload)))
+	// Acks go in order, so a message that waited for its own device's limit would stop all devices.
+	request.mayExceedDeviceLimit, request.receivedAt = true, arrived.receivedAt
+	job, err := s.acceptJob(s.ctx, device, &request, bytes.NewReader(arrived.payload), int64(len(arrived.payload)))
 	return job, request.key, err
+}
+
+// serveJob stores a job, acks its message, and delivers its result. The job runs, so no error may refuse it.
+func (s *mqttSource) serveJob(job *outbox.Job, ack func()) {
+	for err := job.StoreForDelivery(); err != nil; err = job.StoreForDelivery() {
+		if s.reportWaiting(err); !precisetimer.SleepUnlessCanceled(s.ctx, brokerRetryInterval) {
+			return
+		}
+	}
+	ack()
+	s.deliverResult(job)
 }
 
 func (s *mqttSource) deliverResult(job *outbox.Job) {
 	deviceName, key := job.GetKey()
 	if job.WaitForResult(s.ctx) == nil && s.ctx.Err() == nil {
-		s.publishReply(deviceName, key, (&notice{Status: statusPending, Key: key, Reason: job.ExplainDelay()}).encode(), false)
+		s.publishNotice(deviceName, &notice{Status: statusPending, Key: key, Reason: job.ExplainDelay()})
 	}
 	select {
 	case <-job.Done():
 	case <-s.ctx.Done():
 		return
 	}
-	if s.publishReply(deviceName, key, encodeResult(key, job.GetResult()), true) {
-		_ = job.ConfirmDelivery() // Otherwise the next start delivers it again.
+	for s.publishReply(s.resultPublications, deviceName, key, encodeResult(key, job.GetResult())) != nil {
+		if !precisetimer.SleepUnlessCanceled(s.ctx, brokerRetryInterval) {
+			return
+		}
 	}
+	_ = job.ConfirmDelivery() // Otherwise the next start delivers it again.
 }
 
-// publishReply reports false if the gateway stops first. If repeats is true, it tries until the broker accepts the message.
-func (s *mqttSource) publishReply(deviceName, key string, payload []byte, repeats bool) bool {
+// publishNotice reports false if the gateway stops first. It does not repeat a notice that the broker rejects, for which all acks would wait.
+func (s *mqttSource) publishNotice(deviceName string, reply *notice) bool {
+	return s.publishReply(s.noticePublications, deviceName, reply.Key, reply.encode()) == nil || s.ctx.Err() == nil
+}
+
+// publishReply waits for the broker's ack, across connections. It fails only if the gateway stops, or the broker does not allow the message.
+func (s *mqttSource) publishReply(publications *semaphore.Weighted, deviceName, key string, payload []byte) error {
 	message := &paho.Publish{Topic: s.config.MQTT.TopicPrefix + "/" + deviceName + "/results", QoS: 1, Payload: payload}
 	if key != "" {
 		message.Topic += "/" + strings.ReplaceAll(url.QueryEscape(key), "+", "%20")
 	}
-	for s.connection.AwaitConnection(s.ctx) == nil && s.publications.Acquire(s.ctx, 1) == nil {
-		_, err := s.connection.Publish(s.ctx, message)
-		if s.publications.Release(1); err == nil {
-			return true
+	for s.connection.AwaitConnection(s.ctx) == nil && publications.Acquire(s.ctx, 1) == nil {
+		response, err := s.connection.Publish(s.ctx, message)
+		if publications.Release(1); err == nil {
+			return nil
 		}
-		if s.warnSometimes("cannot publish to "+message.Topic, err); !repeats {
-			return s.ctx.Err() == nil
+		s.warnSometimes("cannot publish to "+message.Topic, err)
+		if response != nil || errors.Is(err, paho.ErrInvalidArguments) || errors.Is(err, packets.ErrEncoding) {
+			return err
 		}
 		precisetimer.SleepUnlessCanceled(s.ctx, brokerRetryInterval)
 	}
-	return false
+	return s.ctx.Err()
 }

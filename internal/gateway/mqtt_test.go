@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net"
 	"net/http"
@@ -32,7 +33,8 @@ type broker struct {
 	replies sync.Map
 }
 
-func newBroker(t *testing.T) *broker {
+// newBroker adds settingLines to Mosquitto's configuration.
+func newBroker(t *testing.T, settingLines ...string) *broker {
 	b := &broker{fixture: newFixture(t), brokerAddress: reserveAddress(t)}
 	b.devices = []testDevice{b.addUnenrolledDevice(), b.addDevice()}
 	writeFile := func(name, content string) string {
@@ -44,7 +46,7 @@ func newBroker(t *testing.T) *broker {
 	require.NoError(t, err)
 	host, port, _ := net.SplitHostPort(b.brokerAddress)
 	for name, suffix := range map[string]string{
-		"tallyport.conf": fmt.Sprintf("user %s\npersistence_location %s/\nlog_type error\n", currentUser.Username, b.directory),
+		"tallyport.conf": fmt.Sprintf("user %s\npersistence_location %s/\nlog_type error\n", currentUser.Username, b.directory) + strings.Join(append(settingLines, ""), "\n"),
 		"tallyport.acl":  "user _observer\ntopic read tallyport/+/results/#\n",
 	} {
 		content, err := os.ReadFile("../../deploy/mosquitto/" + name)
@@ -166,14 +168,15 @@ func TestBadMessagesAreRefused(t *testing.T) {
 	b.publishJob(device, "/key=large", make([]byte, kernel.MaxInputBytes+1))
 	require.Equal(t, "input_too_large", parseNotice(t, b.takeReply(device, "/large")).Code)
 	b.publishJob(device, "/cold-chain", input)
-	require.Contains(t, parseNotice(t, b.takeReply(device, "")).Reason, `option "cold-chain" is not one of key, kernel`)
+	refusal := parseNotice(t, b.takeReply(device, ""))
+	require.Contains(t, refusal.Reason, `option "cold-chain" is not one of key, kernel`)
+	require.Equal(t, []string{"tallyport/" + device.name + "/jobs/cold-chain", fmt.Sprintf("%x", sha256.Sum256(input))}, []string{refusal.Topic, refusal.InputSHA256})
 	b.publishJob(stranger, "/key=a", input)
 	require.Equal(t, "unauthenticated", parseNotice(t, b.takeReply(stranger, "/a")).Code)
 	b.disk.freeBytes.Store(new(uint64(0)))
 	b.publishJob(device, "/key=a", input)
-	require.Equal(t, "disk_full", parseNotice(t, b.takeReply(device, "/a")).Code)
+	b.waitForMetricName(`refusals_total{code="disk_full",source="mqtt"}`)
 	b.disk.freeBytes.Store(nil)
-	b.publishJob(device, "/key=a", input)
 	require.EqualValues(t, 1, b.verifyCertificate(b.takeReply(device, "/a"), input).JobID.Sequence)
 }
 

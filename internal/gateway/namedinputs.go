@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"mime/multipart"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,7 +54,7 @@ func validateInputParts(parts []outbox.Part, kernel *manifest.Kernel, inputBytes
 // formReader reads the concatenated fields of a multipart form, and lists them.
 type formReader struct {
 	form    *multipart.Reader
-	current *multipart.Part
+	current io.Reader
 	parts   []outbox.Part
 	body    bodyReader
 	// invalidError is set once the form is known to be malformed.
@@ -77,10 +79,10 @@ func (r *bodyReader) Read(buffer []byte) (byteCount int, _ error) {
 	return byteCount, r.err
 }
 
-// newFormReader allows for the headers of the parts beyond maxInputBytes, and for nothing else.
+// newFormReader allows for the headers and transfer encodings of the parts beyond maxInputBytes, and for nothing else.
 func newFormReader(body io.Reader, boundary string, maxInputBytes int64) *formReader {
 	r := &formReader{body: bodyReader{source: body, closingDelimiter: []byte("\n--" + boundary + "--")}}
-	r.form = multipart.NewReader(io.LimitReader(&r.body, maxInputBytes+record.MaxNamedInputs*maxHeaderBytes), boundary)
+	r.form = multipart.NewReader(io.LimitReader(&r.body, 4*maxInputBytes+record.MaxNamedInputs*maxHeaderBytes), boundary)
 	return r
 }
 
@@ -116,7 +118,18 @@ func (r *formReader) openNextPart() error {
 		return err
 	} else if len(r.parts) == record.MaxNamedInputs {
 		return fmt.Errorf("it has more than %d fields", record.MaxNamedInputs)
+	} else if part.FileName() == "" && slices.Contains(postOptionNames, part.FormName()) {
+		return fmt.Errorf("its text field %s would be a named input; put an option into the URL, or give an input of that name a filename", part.FormName())
 	}
-	r.current, r.parts = part, append(r.parts, outbox.Part{Name: part.FormName()})
+	// NextPart has decoded quoted-printable, and removed that header.
+	switch encoding := part.Header.Get("Content-Transfer-Encoding"); strings.ToLower(encoding) {
+	case "", "7bit", "8bit", "binary":
+		r.current = part
+	case "base64":
+		r.current = base64.NewDecoder(base64.StdEncoding, part)
+	default:
+		return fmt.Errorf("field %.80q has the Content-Transfer-Encoding %.40q, expected binary, base64 or quoted-printable", part.FormName(), encoding)
+	}
+	r.parts = append(r.parts, outbox.Part{Name: part.FormName()})
 	return nil
 }

@@ -59,6 +59,12 @@ func TestNamedInputsOfAReleasedKernel(t *testing.T) {
 	requireNames(f.runJob(device, "key=a&parameters=60000&inputs=front:100000,left:3", []byte(front+left)))
 	f.requireResponse(http.StatusConflict, device, "/v1/jobs?key=a&parameters=60000&inputs=front:99999,left:4", strings.NewReader(front+left))
 
+	encodeLeft := func(encoding, text string) []byte {
+		return bytes.Replace(body, []byte("\"left\"\r\n\r\n"+left), []byte("\"left\"\r\nContent-Transfer-Encoding: "+encoding+"\r\n\r\n"+text), 1)
+	}
+	require.Equal(t, file, f.requireResponse(http.StatusOK, device, "/v1/jobs?key=a&parameters=60000", bytes.NewReader(encodeLeft("Base64", "YW\r\nJj")), header...).body)
+
+	withOption, withOptionHeader := buildForm(t, "front", "1", "reference", "MSKU1234565")
 	repeated, repeatedHeader := buildForm(t, "a", "1", "a", "2")
 	tooMany, tooManyHeader := buildForm(t, strings.Fields(strings.Repeat("a 1 ", record.MaxNamedInputs+1))...)
 	for _, test := range []struct {
@@ -70,6 +76,9 @@ func TestNamedInputsOfAReleasedKernel(t *testing.T) {
 		{"inputs=a", "such as front:1200", []byte(left), nil},
 		{"inputs=a/b:3", "input name", []byte(left), nil},
 		{"inputs=a:3&kernel=cold-chain", "above the limit of 0", []byte(left), nil},
+		{"", "put an option into the URL", withOption, withOptionHeader},
+		{"", "Content-Transfer-Encoding", encodeLeft("x-uuencode", left), header},
+		{"", "illegal base64", encodeLeft("base64", "YW*j"), header},
 		{"", "appears twice", repeated, repeatedHeader},
 		{"", "more than 16 fields", tooMany, tooManyHeader},
 		{"", "multipart form", body[:len(body)-30], header},

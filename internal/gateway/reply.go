@@ -14,6 +14,8 @@ const (
 	statusPending = "pending"
 	statusFailed  = "failed"
 	statusRefused = "refused"
+	// statusUnstored is that of a job that runs, but would not survive a crash.
+	statusUnstored = "unstored"
 )
 
 // notice is the JSON that a device gets instead of a certificate.
@@ -25,6 +27,9 @@ type notice struct {
 	Reason string `json:"reason,omitempty"`
 	// RetryAfterSeconds is 0 for a refusal that the same request would get again.
 	RetryAfterSeconds int `json:"retry_after_s,omitempty"`
+	// Topic and InputSHA256 identify a refused MQTT message.
+	Topic       string `json:"topic,omitempty"`
+	InputSHA256 string `json:"input_sha256,omitempty"`
 
 	httpStatus int
 }
@@ -82,6 +87,17 @@ func (g *gateway) reportRefusal(source, key string, err error) *notice {
 		refusal.Reason = "the gateway met an error, which its log has" // The error may name files, and the caller may be anonymous.
 	}
 	return refusal
+}
+
+// reportUnstoredJob is reportRefusal for an error of outbox.Job.Store. Clients and proxies repeat a request after a 503 by
+// themselves, which is safe across a restart of the gateway only with the device's own key.
+func (g *gateway) reportUnstoredJob(key string, hasRandomKey bool, err error) *notice {
+	reply := g.reportRefusal(sourceHTTP, key, err)
+	reply.Status, reply.Reason = statusUnstored, "the job may run, but is not stored; keep its input, and repeat the request with this key: "+reply.Reason
+	if !hasRandomKey {
+		reply.httpStatus = http.StatusServiceUnavailable
+	}
+	return reply
 }
 
 // encodeResult returns the certificate, which may prove a failure, or else a notice.

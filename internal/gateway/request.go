@@ -17,12 +17,10 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/gateway/outbox"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
-
-// amendmentTimeout bounds the search for an amendment that adds an unknown kernel.
-const amendmentTimeout = time.Second
 
 var errInvalidRequest = errors.New("invalid request")
 
@@ -43,6 +41,11 @@ type jobRequest struct {
 	// origin is empty unless the source repeats its requests after a crash, in order. It replaces an absent key:
 	// requests with the same origin and content get the same key.
 	origin string
+	// derivedKeyKind applies to that key. hasRandomKey is true if the gateway has chosen key.
+	derivedKeyKind                     outbox.KeyKind
+	hasRandomKey, mayExceedDeviceLimit bool
+	// receivedAt is zero unless the request has waited in the gateway.
+	receivedAt time.Time
 	// inputDigest is set by acceptJob.
 	inputDigest record.Digest
 }
@@ -119,12 +122,15 @@ func ValidateJob(m *manifest.Manifest, job client.Job) (*manifest.Kernel, error)
 	}
 	minCost, maxCost := time.Duration(selected.MinCostMs)*time.Millisecond, time.Duration(selected.MaxCostMs)*time.Millisecond
 	if cost := max(job.Cost, 0); job.Cost != 0 && (cost < minCost || cost > maxCost) {
-		return nil, fmt.Errorf("cost is %s, outside the range %s to %s of kernel %s", cost, minCost, maxCost, selected.Name)
+		return nil, fmt.Errorf("cost is %s, %w %s to %s of kernel %s", cost, errCostOutOfRange, minCost, maxCost, selected.Name)
 	}
 	return selected, nil
 }
 
-var errUnknownKernel = errors.New("is not in the manifest")
+var (
+	errUnknownKernel  = errors.New("is not in the manifest")
+	errCostOutOfRange = errors.New("outside the range")
+)
 
 func describeUnknownKernel(m *manifest.Manifest, job client.Job) error {
 	var names []string
@@ -150,6 +156,12 @@ func (r *jobRequest) computeFingerprint(inputDigest record.Digest) record.Digest
 	return sha256.Sum256(stated)
 }
 
+// computeDigest covers the whole request but its key. It needs inputDigest.
+func (r *jobRequest) computeDigest() record.Digest {
+	fingerprint := r.computeFingerprint(r.inputDigest)
+	return sha256.Sum256(fmt.Append(fingerprint[:], r.job.Cost, r.job.CaptureTime.UnixMilli()))
+}
+
 // acceptJob checks request, reads its input, and has the results and the duties of outbox.Outbox.Accept.
 // inputBytes is negative if the length of source is unknown.
 func (g *gateway) acceptJob(ctx context.Context, device *Device, request *jobRequest, source io.Reader, inputBytes int64) (*outbox.Job, error) {
@@ -158,13 +170,7 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request *jobReq
 	if job.Kernel == device.Kernel {
 		job.Parameters = cmp.Or(job.Parameters, device.Parameters)
 	}
-	kernel, err := ValidateJob(g.client.GetManifest(), job)
-	if errors.Is(err, errUnknownKernel) {
-		ctx, cancel := context.WithTimeout(ctx, amendmentTimeout)
-		defer cancel()
-		g.fetchKernel(ctx, job)
-		kernel, err = ValidateJob(g.client.GetManifest(), job)
-	}
+	kernel, err := g.selectKernel(ctx, job, request, inputBytes)
 	if err != nil {
 		return nil, newRequestError("%w", err)
 	}
@@ -172,15 +178,40 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request *jobReq
 	if err != nil {
 		return nil, err
 	}
-	if request.inputDigest = input.Digest; job.CaptureTime.IsZero() {
-		job.CaptureTime = time.Now()
+	submission := outbox.Submission{
+		Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts,
+		IsOrdered: request.origin != "", MayExceedDeviceLimit: request.mayExceedDeviceLimit,
 	}
-	submission := outbox.Submission{Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts}
-	if submission.IsOrdered = request.origin != ""; submission.Key == "" {
+	if request.inputDigest = input.Digest; job.CaptureTime.IsZero() {
+		submission.Job.CaptureTime = time.Now()
+	}
+	if submission.Key == "" {
 		digest := sha256.Sum256(append(submission.Fingerprint[:], request.origin...))
-		submission.Key = hex.EncodeToString(digest[:16])
+		submission.Key, submission.KeyKind = hex.EncodeToString(digest[:16]), request.derivedKeyKind
+	} else if request.hasRandomKey {
+		submission.Key = cmp.Or(g.unstoredJobs.takeKey(device.Name, request.computeDigest()), submission.Key)
 	}
 	return g.outbox.Accept(submission, input)
+}
+
+// selectKernel returns the kernel whose limits apply to job. It refuses nothing by a manifest that may be outdated: if the seats
+// cannot confirm that, the job gets the limits of all kernels, and waits for their answer in the outbox.
+func (g *gateway) selectKernel(ctx context.Context, job client.Job, request *jobRequest, inputBytes int64) (*manifest.Kernel, error) {
+	checkJob := func() (_ *manifest.Kernel, needsAmendment bool, _ error) {
+		selected, err := ValidateJob(g.client.GetManifest(), job)
+		if err != nil {
+			return nil, errors.Is(err, errUnknownKernel) && record.ValidateName(job.Kernel) == nil || errors.Is(err, errCostOutOfRange), err
+		}
+		return selected, request.formBoundary == "" && inputBytes > int64(selected.MaxInputBytes) && inputBytes <= kernel.MaxInputBytes, nil
+	}
+	if selected, needsAmendment, err := checkJob(); !needsAmendment {
+		return selected, err
+	}
+	isConfirmed := g.confirmManifest(ctx, cmp.Or(request.receivedAt, time.Now()))
+	if selected, needsAmendment, err := checkJob(); !needsAmendment || isConfirmed {
+		return selected, err
+	}
+	return &manifest.Kernel{Name: job.Kernel, MaxInputBytes: kernel.MaxInputBytes, MaxNamedInputs: record.MaxNamedInputs}, nil
 }
 
 // readInput sets the parts of a request with a form.

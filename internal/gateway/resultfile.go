@@ -43,10 +43,16 @@ func (b *inbox) startFinishing(ctx context.Context, claimed outbox.ClaimedJob) {
 
 // repeatUntilDone calls attempt until that succeeds. It reports false if ctx ends first.
 func (b *inbox) repeatUntilDone(ctx context.Context, attempt func(*os.Root) error) bool {
+	isBlocked := false
 	for delay := minScanInterval; ; delay = min(2*delay, maxFileRetryDelay) {
 		root, err := b.openRoot()
 		if err == nil {
 			err = errors.Join(attempt(root), root.Close())
+		}
+		if err != nil && !isBlocked && !errors.Is(err, errStillWritten) {
+			isBlocked = true
+			b.blockedJobCount.Add(1)
+			defer b.blockedJobCount.Add(-1)
 		}
 		if err == nil {
 			return true
@@ -122,6 +128,7 @@ func (b *inbox) removeInput(root *os.Root, claimed outbox.ClaimedJob, ignoresUnk
 	} else if claimed.Job.GetResult().Failure != "" {
 		return b.moveToFailed(root, claimed.Path)
 	}
+	defer removeClaimDirectory(root, claimed.Path)
 	return root.Remove(claimed.Path)
 }
 
@@ -149,15 +156,18 @@ func (b *inbox) moveToFailed(root *os.Root, claimedPath string) error {
 	if err != nil {
 		return err
 	}
+	defer removeClaimDirectory(root, claimedPath)
 	return b.renameToFreeName(root, claimedPath, path.Join(directory, path.Base(name)), claimID, "", nil)
 }
 
 // renameToFreeName moves sourcePath to stem with extension. If that name is in use, it adds claimID, and then IDs that follow from it.
-// It replaces only a file with replaceableContent, unless that is nil.
+// It shortens a name that would be too long, and replaces only a file with replaceableContent, unless that is nil.
 func (b *inbox) renameToFreeName(root *os.Root, sourcePath, stem, claimID, extension string, replaceableContent []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for targetPath := stem + extension; ; targetPath, claimID = stem+"."+claimID+extension, fmt.Sprintf("%.4x", sha256.Sum256([]byte(claimID))) {
+	directory, base := path.Split(stem)
+	for suffix := extension; ; suffix, claimID = "."+claimID+extension, fmt.Sprintf("%.4x", sha256.Sum256([]byte(claimID))) {
+		targetPath := directory + base[:min(len(base), maxNameBytes-len(suffix))] + suffix
 		info, err := root.Lstat(targetPath)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && replaceableContent != nil && hasContent(root, targetPath, info, replaceableContent) {
 			return root.Rename(sourcePath, targetPath)

@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -16,8 +14,10 @@ const maxUnackedJobs = 256
 type device struct {
 	outbox *Outbox
 	name   string
-	// Only the dispatcher uses the next two fields. sender is nil until the first job.
+	// Only the dispatcher uses the next three fields. sender is nil until the first job.
 	sender *client.Device
+	// keyCount counts the senders that the device has had.
+	keyCount int
 	// hasForeignJobs is true if firstSequence has turned out to be used.
 	hasForeignJobs bool
 
@@ -26,6 +26,8 @@ type device struct {
 	// jobs holds the open and the dormant jobs, by key.
 	jobs                    map[string]*Job
 	openCount, unackedCount int
+	// regularCount and excessCount are the device's parts of the outbox's counts.
+	regularCount, excessCount int
 	// queue holds the open jobs that the SDK does not have. Only the dispatcher removes one.
 	queue         []*Job
 	isDispatching bool
@@ -54,20 +56,6 @@ func (d *device) findJob(key string) (*Job, error) {
 	return job, nil
 }
 
-// checkCapacity returns why the device cannot open a job. The caller holds mutex.
-func (d *device) checkCapacity() error {
-	options := &d.outbox.options
-	switch {
-	case errors.Is(d.dispatchError, client.ErrUnauthorized):
-		return d.dispatchError
-	case d.openCount >= options.MaxDeviceOpenJobs:
-		return fmt.Errorf("%w: the limit for a device is %d", ErrTooManyJobs, options.MaxDeviceOpenJobs)
-	case d.outbox.counters.openCount.Load() >= int64(options.MaxOpenJobs):
-		return fmt.Errorf("%w: the limit for the gateway is %d", ErrTooManyJobs, options.MaxOpenJobs)
-	}
-	return d.outbox.CheckDisk()
-}
-
 // addJob is called with mutex held, as is openJob.
 func (d *device) addJob(index uint64, stored entry) *Job {
 	job := &Job{label: stored.label, device: d, index: index, acceptedAtMs: stored.acceptedAtMs, done: make(chan struct{}), entry: stored}
@@ -78,6 +66,7 @@ func (d *device) addJob(index uint64, stored entry) *Job {
 func (d *device) openJob(job *Job) {
 	job.isDormant = false
 	d.openCount++
+	d.updateJobCounts()
 	d.outbox.counters.openCount.Add(1)
 	d.queue = append(d.queue, job)
 }
@@ -88,6 +77,7 @@ func (d *device) closeJob(job *Job) {
 	defer d.mutex.Unlock()
 	delete(d.jobs, job.key)
 	d.openCount--
+	d.updateJobCounts()
 	d.outbox.counters.openCount.Add(-1)
 }
 

@@ -38,10 +38,25 @@ func (d *device) runDispatcher() {
 		err := d.dispatchJobs(jobs)
 		if d.outbox.ctx.Err() != nil {
 			return
+		} else if errors.Is(err, client.ErrUnauthorized) {
+			if isNew, _ := d.openSender(); isNew { // A device whose key is unreadable stays denied.
+				continue
+			}
 		}
 		if d.setDispatchError(err); err != nil {
+			d.unloadQueuedJobs()
 			d.outbox.sleep(retryInterval)
 		}
+	}
+}
+
+// unloadQueuedJobs frees the memory of a blocked device for the others. Only the first jobs can have some.
+func (d *device) unloadQueuedJobs() {
+	d.mutex.Lock()
+	jobs := slices.Clone(d.queue[:min(len(d.queue), maxUnackedJobs)])
+	d.mutex.Unlock()
+	for _, job := range jobs {
+		job.unloadInput()
 	}
 }
 
@@ -78,12 +93,23 @@ func (d *device) setDispatchError(err error) {
 	} else if wasDenied && !isDenied {
 		d.denied = make(chan struct{})
 	}
+	d.updateJobCounts()
 }
 
 // dispatchJobs dispatches a prefix of jobs. After an error, it is called again.
 func (d *device) dispatchJobs(jobs []*Job) error {
-	if err := d.openSender(); err != nil {
-		return err
+	if d.sender == nil {
+		if _, err := d.openSender(); err != nil {
+			return err
+		}
+	}
+	d.mutex.Lock()
+	wasDenied := errors.Is(d.dispatchError, client.ErrUnauthorized)
+	if d.mutex.Unlock(); wasDenied {
+		// A device may stay denied for good, so its attempts must not load an input.
+		if _, err := d.probeNextSequence(); errors.Is(err, client.ErrUnauthorized) {
+			return err
+		}
 	}
 	var sequence uint64
 	var err error
@@ -126,15 +152,19 @@ func (d *device) failFirstJob(job *Job, err error) {
 	d.outbox.goroutines.Go(func() { job.handleEnd(nil, err) })
 }
 
-func (d *device) openSender() error {
-	if d.sender != nil {
-		return nil
-	}
+// openSender loads the device's key, and reports whether that is another than the sender's.
+func (d *device) openSender() (isNew bool, _ error) {
 	identity, err := d.outbox.options.LoadIdentity(d.name)
-	if err == nil {
-		d.sender, err = d.outbox.options.Client.NewDevice(identity)
+	if err != nil || d.sender != nil && identity.Key.Equal(d.sender.GetIdentity().Key) {
+		return false, err
 	}
-	return err
+	sender, err := d.outbox.clients.openDevice(d.keyCount, identity)
+	if err != nil {
+		return false, err
+	}
+	d.sender, d.keyCount = sender, d.keyCount+1
+	d.setNextSequence(0)
+	return true, nil
 }
 
 // findNextSequence returns nextSequence. If that is unknown, it moves the SDK to the device's head. A device that seems
@@ -156,17 +186,25 @@ func (d *device) findNextSequence() (uint64, error) {
 	case sequence > firstSequence:
 		err = d.sender.SyncHead(ctx)
 	case d.hasForeignJobs:
-		// No device reaches this ID, so the call submits nothing, and its error names the next unused one.
-		_, err = d.sender.Resubmit(ctx, d.newJobID(codec.MaxSafeInteger), client.Job{Kernel: d.outbox.options.Client.GetManifest().Kernels[0].Name})
-		if gap, isGap := errors.AsType[*client.GapError](err); isGap {
-			sequence, err = gap.Expected, nil
-		}
+		sequence, err = d.probeNextSequence()
 	}
 	if err != nil {
 		return 0, err
 	}
 	d.setNextSequence(sequence)
 	return sequence, nil
+}
+
+// probeNextSequence asks the seats for the device's next unused sequence.
+func (d *device) probeNextSequence() (uint64, error) {
+	ctx, cancel := context.WithTimeout(d.outbox.ctx, headTimeout)
+	defer cancel()
+	// No device reaches this ID, so the call submits nothing, and its error names the next unused one.
+	_, err := d.sender.Resubmit(ctx, d.newJobID(codec.MaxSafeInteger), client.Job{Kernel: d.outbox.options.Client.GetManifest().Kernels[0].Name})
+	if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+		return gap.Expected, nil
+	}
+	return firstSequence, err
 }
 
 func (d *device) setNextSequence(sequence uint64) {
@@ -200,7 +238,14 @@ func (d *device) startJob(job *Job) bool {
 	}
 	d.dequeueJob(true)
 	handle, err := d.sender.Start(started)
-	if err != nil {
+	if errors.Is(err, client.ErrInvalidJob) {
+		// The known manifest may be outdated. resubmitJob asks the seats before it fails the job.
+		d.recordAnswer(job, 0)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.queue = slices.Insert(d.queue, 0, job)
+		return false
+	} else if err != nil {
 		started.Observer(client.Event{Kind: client.EventError, Err: err})
 		return false
 	}
@@ -279,6 +324,8 @@ func (d *device) resubmitJob(job *Job) error {
 		case errors.Is(err, client.ErrInvalidJob):
 			d.failFirstJob(job, err)
 			return nil
+		case isNew && sequence == firstSequence && errors.Is(err, client.ErrUnauthorized):
+			return errors.Join(err, job.setMinSequence(0)) // The job is still new, and an archived first sequence is not its own.
 		default:
 			return err
 		}

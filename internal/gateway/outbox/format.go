@@ -22,6 +22,8 @@ import (
 //	"s" DEVICE           a sequence that a recent job of the device had, in 8 bytes
 //	"d" INDEX            the label of a job whose result awaits its delivery
 //	"f" INDEX PATH       a claimRecord; a program that ignores these finds the same jobs by their files
+//	"a" DEVICE "/" KEY   the key for which a derived KEY stands
+//	"p"                  the packet ID of the last MQTT message, in 2 bytes
 const formatVersion = "1"
 
 const (
@@ -32,6 +34,8 @@ const (
 	prefixSequence = 's'
 	prefixDelivery = 'd'
 	prefixClaim    = 'f'
+	prefixAlias    = 'a'
+	prefixPacketID = 'p'
 )
 
 const (

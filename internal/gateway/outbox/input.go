@@ -82,7 +82,7 @@ func (i *Input) read(source io.Reader, prefix []byte, minBytes, maxBytes int64) 
 			return err
 		}
 		i.data, i.fileIndex = nil, o.lastIndex.Add(1)
-		i.ByteCount, err = o.store.writeInputFile(i.fileIndex, io.TeeReader(source, hash))
+		i.ByteCount, err = o.store.writeInputFile(i.fileIndex, io.TeeReader(source, hash), o.computeMinUploadFreeBytes)
 		return err
 	}
 	if minBytes < maxBytes {

@@ -54,12 +54,14 @@ type Job struct {
 	// input is nil if only the store has it. It holds receiveBytes of Outbox.receiveMemory or sendBytes of Outbox.sendMemory.
 	input                   []byte
 	receiveBytes, sendBytes int64
+	// unwrittenBytes is the job's part of Outbox.unwrittenBytes.
+	unwrittenBytes int64
 }
 
 func (j *Job) setInput(input *Input) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.input, j.receiveBytes = input.data, input.heldBytes
+	j.input, j.receiveBytes, j.unwrittenBytes = input.data, input.heldBytes, int64(len(input.data))
 	j.entry.inputDigest, j.entry.inputBytes, j.entry.inputIndex = input.Digest, uint32(input.ByteCount), input.fileIndex
 }
 
@@ -144,14 +146,13 @@ func (j *Job) writeInputFile() error {
 		return nil
 	}
 	fileIndex := o.lastIndex.Add(1)
-	if err := o.store.requireFreeBytes(reservedBytes + uint64(len(input))); err != nil {
-		return err
-	} else if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input)); err != nil {
+	if _, err := o.store.writeInputFile(fileIndex, bytes.NewReader(input), func() uint64 { return inputReservedBytes }); err != nil {
 		return err
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.entry.inputIndex = fileIndex
+	j.releaseDiskSpace()
 	return nil
 }
 
@@ -162,7 +163,9 @@ func (j *Job) writeInput() error {
 	if err == nil && !j.entry.hasInput {
 		j.entry.hasInput = true
 		err = j.writeEntry()
-		j.entry.hasInput = err == nil
+		if j.entry.hasInput = err == nil; err == nil {
+			j.releaseDiskSpace()
+		}
 	}
 	if j.mutex.Unlock(); err == nil {
 		j.device.removeUnwrittenJob(j)
@@ -223,8 +226,13 @@ func (j *Job) loadInput(waits bool) (isLoaded bool, err error) {
 	return err == nil, err
 }
 
-// unloadInput undoes loadInput, since the jobs ahead in the queue may need that memory.
+// unloadInput undoes loadInput, since other jobs may need that memory.
 func (j *Job) unloadInput() {
+	j.mutex.Lock()
+	isLoaded := j.sendBytes > 0
+	if j.mutex.Unlock(); !isLoaded {
+		return
+	}
 	_ = j.Store() // After an error the input stays in memory.
 	j.storeMutex.Lock()
 	defer j.storeMutex.Unlock()
@@ -296,7 +304,7 @@ func (j *Job) handleEnd(outcome *client.Result, err error) {
 	}
 	result := &Result{label: j.label}
 	if err == nil {
-		m := o.options.Client.GetManifest()
+		m := o.clients.getManifest()
 		result.sequence = outcome.JobID.Sequence
 		result.JobID = m.FindEpoch(outcome.Certificate.GetEpoch()).FormatJobID(outcome.JobID)
 		if result.Certificate, err = certificate.MarshalCompact(m, outcome.Certificate); err == nil && outcome.Status != record.StatusCertified {
@@ -353,6 +361,7 @@ func (j *Job) storeResult(result *Result) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.releaseInput()
+	j.releaseDiskSpace()
 	j.result = result
 	if close(j.done); j.entry.inputIndex != 0 {
 		o.store.removeInputFile(j.entry.inputIndex)

@@ -13,6 +13,7 @@ package outbox
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -53,6 +54,8 @@ type Options struct {
 	Directory string
 	// Client is closed by Outbox.Close.
 	Client *client.Client
+	// NewClient returns a further one, for devices whose keys are replaced.
+	NewClient func() *client.Client
 	// LoadIdentity returns the key of the device with name.
 	LoadIdentity func(name string) (client.Identity, error)
 	// InputMemoryBytes bounds the inputs in memory. Three quarters are for jobs in the port, and the rest for new ones.
@@ -68,6 +71,7 @@ type Options struct {
 type Outbox struct {
 	options Options
 	store   *store
+	clients clientList
 	// receiveMemory is for inputs that the SDK does not have yet, and sendMemory for the others. With one budget, new
 	// inputs could take the memory that the jobs before them need.
 	receiveMemory, sendMemory *semaphore.Weighted
@@ -75,6 +79,10 @@ type Outbox struct {
 	// lastIndex numbers jobs and input files.
 	lastIndex atomic.Uint64
 	counters  counters
+	// unwrittenBytes counts the inputs that Job.Store may still have to write.
+	unwrittenBytes atomic.Int64
+	// regularJobCount and excessJobCount count the open jobs within and beyond their devices' limits.
+	regularJobCount, excessJobCount atomic.Int64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -92,6 +100,7 @@ func Open(options Options) (*Outbox, error) {
 	}
 	o := &Outbox{options: options, store: opened, sendMemoryBytes: options.InputMemoryBytes / 4 * 3, devices: map[string]*device{}}
 	o.receiveMemory, o.sendMemory = semaphore.NewWeighted(options.InputMemoryBytes/4), semaphore.NewWeighted(o.sendMemoryBytes)
+	o.clients.newClient, o.clients.clients = options.NewClient, []*client.Client{options.Client}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	if err := o.restoreJobs(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", options.Directory, err), opened.close())
@@ -131,7 +140,7 @@ func (o *Outbox) restoreJobs() error {
 // Close stops the jobs, which the next Open continues. No other call may be in progress.
 func (o *Outbox) Close() error {
 	o.cancel()
-	o.options.Client.Close()
+	o.clients.close()
 	o.goroutines.Wait()
 	return o.store.close()
 }
@@ -160,12 +169,10 @@ func (o *Outbox) sleep(duration time.Duration) bool {
 	return precisetimer.SleepUnlessCanceled(o.ctx, duration)
 }
 
-// CheckDisk returns ErrDiskFull while new jobs are refused for that reason.
-func (o *Outbox) CheckDisk() error { return o.store.requireFreeBytes(o.options.MinFreeBytes) }
-
 // Submission is a job without its input.
 type Submission struct {
 	Device, Key string
+	KeyKind     KeyKind
 	// Fingerprint covers all that must be equal in a retry.
 	Fingerprint record.Digest
 	// Job needs a CaptureTime. Its Input and Observer are ignored.
@@ -174,6 +181,9 @@ type Submission struct {
 	Parts []Part
 	// IsOrdered is for a source that submits its jobs again after a crash, in order.
 	IsOrdered bool
+	// MayExceedDeviceLimit is for a source that cannot hold back one device's jobs alone. The jobs beyond that limit have their
+	// own limit of Options.MaxOpenJobs, and leave the others a further Options.MinFreeBytes.
+	MayExceedDeviceLimit bool
 }
 
 // Accept returns the job of the submission's key, which it starts unless that key has one. It takes over input. Unless
@@ -183,31 +193,54 @@ func (o *Outbox) Accept(submission Submission, input *Input) (*Job, error) {
 	d := o.getDevice(submission.Device)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	job, isOpened, err := d.findOrOpenJob(submission, input)
+	if !isOpened {
+		input.Discard()
+	}
+	return job, err
+}
+
+// findOrOpenJob is called with mutex held.
+func (d *device) findOrOpenJob(submission Submission, input *Input) (_ *Job, isOpened bool, err error) {
+	o, givenKey := d.outbox, submission.Key
+	if submission.KeyKind != KeyUnique {
+		if submission.Key, err = o.store.resolveAlias(d.name, givenKey); err != nil {
+			return nil, false, err
+		}
+	}
 	job, err := d.findJob(submission.Key)
+	needsAlias := err == nil && submission.KeyKind == KeyDerivedNew
 	switch {
-	case err == nil && job.fingerprint != submission.Fingerprint:
-		err = ErrConflict
-	case err == nil && !job.isDormant:
+	case needsAlias:
+		job, submission.Key = nil, rand.Text()
+	case errors.Is(err, ErrNotFound):
+	case err != nil:
+		return nil, false, err
+	case job.fingerprint != submission.Fingerprint:
+		return nil, false, ErrConflict
+	case !job.isDormant:
 		o.counters.duplicateCount.Add(1)
-	case err == nil || errors.Is(err, ErrNotFound):
-		if err = d.checkCapacity(); err != nil {
-			break
-		}
-		if job == nil {
-			job = d.addJob(o.lastIndex.Add(1), newEntry(submission))
-		}
-		if job.setInput(input); submission.IsOrdered {
-			d.unwrittenJobs = append(d.unwrittenJobs, job)
-		}
-		o.counters.acceptedCount.Add(1)
-		d.openJob(job)
-		d.startDispatcher()
-		return job, nil
+		return job, false, nil
 	}
-	if input.Discard(); err != nil {
-		return nil, err
+	// Concurrent checks must count this input too.
+	o.unwrittenBytes.Add(int64(len(input.data)))
+	if err = d.checkCapacity(submission.MayExceedDeviceLimit); err == nil && needsAlias {
+		err = o.store.writeAlias(d.name, givenKey, submission.Key)
 	}
-	return job, nil
+	if err != nil {
+		o.unwrittenBytes.Add(-int64(len(input.data)))
+		return nil, false, err
+	}
+	if job == nil {
+		job = d.addJob(o.lastIndex.Add(1), newEntry(submission))
+	}
+	if job.setInput(input); submission.IsOrdered {
+		d.unwrittenJobs = append(d.unwrittenJobs, job)
+	}
+	o.counters.acceptedCount.Add(1)
+	d.openJob(job)
+	d.startDispatcher()
+	return job, true, nil
 }
 
 // Find returns the job of key, or ErrNotFound.
@@ -225,7 +258,7 @@ func (o *Outbox) Find(deviceName, key string) (*Job, error) {
 func (o *Outbox) expirePeriodically() {
 	for o.sleep(min(time.Minute, o.options.Retention)) {
 		limitMs := time.Now().Add(-o.options.Retention).UnixMilli()
-		err := o.store.removeResultsBefore(o.ctx, limitMs)
+		err := errors.Join(o.store.removeResultsBefore(o.ctx, limitMs), o.removeExpiredAliases())
 		for _, d := range o.listDevices() {
 			err = errors.Join(err, d.removeDormantJobsBefore(limitMs))
 		}
@@ -245,8 +278,8 @@ type Stats struct {
 	// DuplicateCount counts the submissions of a known key, and RestartedCount the new job IDs after input_unavailable.
 	AcceptedCount, DuplicateCount, CertifiedCount, FailedCount, RestartedCount uint64
 	OpenCount, DeviceCount                                                     int
-	// BlockedDeviceCount counts the devices whose next job met an error of the disk or the port.
-	BlockedDeviceCount int
+	// BlockedDevices holds the names of the devices whose next job met an error of the disk or the port.
+	BlockedDevices map[string]bool
 	// OldestOpenAge is 0 without an open job.
 	OldestOpenAge time.Duration
 	FreeBytes     uint64
@@ -258,13 +291,14 @@ func (o *Outbox) GetStats() Stats {
 	stats := Stats{
 		AcceptedCount: c.acceptedCount.Load(), DuplicateCount: c.duplicateCount.Load(), CertifiedCount: c.certifiedCount.Load(),
 		FailedCount: c.failedCount.Load(), RestartedCount: c.restartedCount.Load(), OpenCount: int(c.openCount.Load()), DeviceCount: len(devices),
+		BlockedDevices: map[string]bool{},
 	}
 	stats.FreeBytes, _ = o.store.getFreeBytes() // An error gives 0.
 	now := time.Now()
 	for _, d := range devices {
 		d.mutex.Lock()
 		if d.dispatchError != nil {
-			stats.BlockedDeviceCount++
+			stats.BlockedDevices[d.name] = true
 		}
 		for _, job := range d.jobs {
 			if !job.isDormant {

@@ -28,6 +28,10 @@ const (
 	cacheBytes = 4 * memtableBytes
 	// reservedBytes is the free space below which the database is not written, since Pebble ends the process if a write to its WAL fails.
 	reservedBytes = 2 * memtableBytes
+	// inputReservedBytes is the free space that an input file leaves, so that results can be written, and the inputs deleted.
+	inputReservedBytes = reservedBytes + memtableBytes
+	// maxParallelInputWrites bounds how far writes that have all checked the free space can exceed it, at 32 KiB each.
+	maxParallelInputWrites = 64
 	// maxExpiryBatchCount bounds the deletions in one commit.
 	maxExpiryBatchCount = 4096
 )
@@ -37,6 +41,8 @@ type store struct {
 	fs             vfs.FS
 	inputDirectory string
 	db             *pebble.DB
+	// inputWrites has an item for each write to an input file that is in progress.
+	inputWrites chan struct{}
 }
 
 // pebbleLogger discards informational messages.
@@ -70,7 +76,7 @@ func (g tableGate) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func openStore(fs vfs.FS, directory string, logger *slog.Logger) (*store, error) {
-	s := &store{fs: fs, inputDirectory: fs.PathJoin(directory, "inputs")}
+	s := &store{fs: fs, inputDirectory: fs.PathJoin(directory, "inputs"), inputWrites: make(chan struct{}, maxParallelInputWrites)}
 	if err := durable.CreateDirectory(fs, s.inputDirectory, 0o700); err != nil {
 		return nil, err
 	}
@@ -270,12 +276,28 @@ func (s *store) getInputPath(index uint64) string {
 	return s.fs.PathJoin(s.inputDirectory, strconv.FormatUint(index, 10))
 }
 
-// writeInputFile copies source into a synced file, and leaves none after an error.
-func (s *store) writeInputFile(index uint64, source io.Reader) (byteCount int64, err error) {
+// inputWriter checks the free space before each write, since other inputs are written meanwhile.
+type inputWriter struct {
+	file            io.Writer
+	store           *store
+	getMinFreeBytes func() uint64
+}
+
+func (w inputWriter) Write(data []byte) (int, error) {
+	w.store.inputWrites <- struct{}{}
+	defer func() { <-w.store.inputWrites }()
+	if err := w.store.requireFreeBytes(w.getMinFreeBytes() + uint64(len(data))); err != nil {
+		return 0, err
+	}
+	return w.file.Write(data)
+}
+
+// writeInputFile copies source into a synced file, and leaves none after an error. It leaves getMinFreeBytes free.
+func (s *store) writeInputFile(index uint64, source io.Reader, getMinFreeBytes func() uint64) (byteCount int64, err error) {
 	file, err := durable.CreateFile(s.fs, s.getInputPath(index))
 	if err == nil {
 		// A vfs.File may modify what it writes, so source must not pass it the input itself through WriteTo.
-		if byteCount, err = io.Copy(file, struct{ io.Reader }{source}); err == nil {
+		if byteCount, err = io.Copy(inputWriter{file, s, getMinFreeBytes}, struct{ io.Reader }{source}); err == nil {
 			err = errors.Join(file.Sync(), durable.SyncDirectory(s.fs, s.inputDirectory))
 		}
 		if err = errors.Join(err, file.Close()); err != nil {

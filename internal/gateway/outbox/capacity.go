@@ -1,0 +1,62 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kaldmark-port/tallyport/client"
+)
+
+// This file decides whether a new job fits. The disk must have room for all that the open jobs may still write, and no
+// device's jobs may take the others' part of a limit.
+
+// resultBytes is the disk space that an open job keeps for its result.
+const resultBytes = 4 << 10
+
+// CheckDisk returns ErrDiskFull while new jobs are refused for that reason.
+func (o *Outbox) CheckDisk() error { return o.store.requireFreeBytes(o.computeMinFreeBytes()) }
+
+// computeMinFreeBytes returns the free space that a new job needs.
+func (o *Outbox) computeMinFreeBytes() uint64 {
+	return max(o.options.MinFreeBytes, o.computeMinUploadFreeBytes())
+}
+
+// computeMinUploadFreeBytes returns the free space that the open jobs need, which a new input must leave.
+func (o *Outbox) computeMinUploadFreeBytes() uint64 {
+	return max(o.options.MinFreeBytes/2, 2*reservedBytes) + uint64(o.unwrittenBytes.Load()+o.counters.openCount.Load()*resultBytes)
+}
+
+// checkCapacity returns why the device cannot open a job. The caller holds mutex.
+func (d *device) checkCapacity(mayExceedDeviceLimit bool) error {
+	o, options := d.outbox, &d.outbox.options
+	switch isExcess := d.openCount >= options.MaxDeviceOpenJobs; {
+	case errors.Is(d.dispatchError, client.ErrUnauthorized):
+		return d.dispatchError
+	case isExcess && (!mayExceedDeviceLimit || o.excessJobCount.Load() >= int64(options.MaxOpenJobs)):
+		return fmt.Errorf("%w: the limit for a device is %d", ErrTooManyJobs, options.MaxDeviceOpenJobs)
+	case isExcess:
+		return o.store.requireFreeBytes(o.computeMinFreeBytes() + options.MinFreeBytes)
+	case o.regularJobCount.Load() >= int64(options.MaxOpenJobs):
+		return fmt.Errorf("%w: the limit for the gateway is %d", ErrTooManyJobs, options.MaxOpenJobs)
+	}
+	return o.CheckDisk()
+}
+
+// updateJobCounts follows a change of openCount or dispatchError. A denied device's jobs do not count, since they may never
+// end, and it gets no further ones. The caller holds mutex.
+func (d *device) updateJobCounts() {
+	var regularCount, excessCount int
+	if !errors.Is(d.dispatchError, client.ErrUnauthorized) {
+		regularCount = min(d.openCount, d.outbox.options.MaxDeviceOpenJobs)
+		excessCount = d.openCount - regularCount
+	}
+	d.outbox.regularJobCount.Add(int64(regularCount - d.regularCount))
+	d.outbox.excessJobCount.Add(int64(excessCount - d.excessCount))
+	d.regularCount, d.excessCount = regularCount, excessCount
+}
+
+// releaseDiskSpace follows the write of the job's input or result. The caller holds mutex.
+func (j *Job) releaseDiskSpace() {
+	j.device.outbox.unwrittenBytes.Add(-j.unwrittenBytes)
+	j.unwrittenBytes = 0
+}

@@ -1,0 +1,144 @@
+package gateway_test
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+)
+
+func newPhoto(t *testing.T, seed byte, height int) []byte {
+	picture := image.NewGray(image.Rect(0, 0, 256, height))
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(picture.Pix)
+	var file bytes.Buffer
+	require.NoError(t, jpeg.Encode(&file, picture, nil))
+	return file.Bytes()
+}
+
+// overwriteFile writes as scp does, and truncates only if isComplete is true. It calls beforeWrite while it has the file open.
+func overwriteFile(t *testing.T, path string, content []byte, isComplete bool, beforeWrite func()) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	beforeWrite()
+	_, err = file.Write(content)
+	require.NoError(t, err)
+	if isComplete {
+		require.NoError(t, file.Truncate(int64(len(content))))
+	}
+}
+
+func TestAbortedOverwriteIsNotCertified(t *testing.T) {
+	first, second := newPhoto(t, 1, 256), newPhoto(t, 2, 128)
+	for name, isComplete := range map[string]bool{"aborted": false, "complete": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWatchedDirectory(t)
+			written := second
+			if !isComplete {
+				written = second[:len(second)/2]
+			}
+			overwriteFile(t, w.writeInput("a.jpg", first), written, isComplete, func() {
+				w.startInProcess()
+				w.waitForMetric("waiting_files 1")
+			})
+			if result := w.readFile("results/a.jpg.json"); isComplete {
+				w.verifyCertificate(result, second)
+			} else {
+				require.Equal(t, "incomplete_input", parseNotice(t, result).Code)
+				require.Equal(t, slices.Concat(written, first[len(written):]), w.readFile("failed/a.jpg"))
+			}
+		})
+	}
+}
+
+// The file is the same as if the device had uploaded it whole.
+func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
+	w, second := newWatchedDirectory(t), newPhoto(t, 2, 256)
+	overwriteFile(t, w.writeInput("a.jpg", newPhoto(t, 1, 256)), second[:len(second)/2], false, func() {})
+	w.startInProcess()
+	var violation error
+	if result := parseNotice(t, w.readFile("results/a.jpg.json")); result.Status == "certified" {
+		violation = fmt.Errorf("job %s has parts of two photos", result.JobID)
+	}
+	knownbug.ExpectFailure(t, "US2", violation)
+}
+
+func TestWaitingFilesShowInTheMetrics(t *testing.T) {
+	w := newWatchedDirectory(t)
+	w.runCommand("", "gateway", "remove", "--config", w.configPath, "--name", w.device.name)
+	w.startInProcess()
+	w.writeInput("a.csv", newInput(smallRowCount))
+	w.waitForMetric("blocked_devices 1")
+	w.waitForMetric("waiting_files 1")
+	w.runCommand("", "gateway", "add", "--config", w.configPath, "--name", w.device.name, "--kernel", "cold-chain")
+	w.waitForFiles("results/a.csv.json", 1)
+	w.waitForMetric("blocked_devices 0")
+	w.waitForMetric("waiting_files 0")
+}
+
+func TestSlowScanDelaysNoOtherDevice(t *testing.T) {
+	slow := newWatchedDirectory(t)
+	slow.editConfig("input_memory_mib = 4", "")
+	device, disk := slow.addDevice(), stalledInputDisk{vfs.NewMem(), make(chan struct{})}
+	other := &watchedDirectory{slow.fixture, device, filepath.Join(slow.directory, "watched", device.name)}
+	slow.disk = &limitedDisk{FS: disk}
+	slow.startInProcess()
+	defer close(disk.resumed)
+	slow.writeInput("large.csv", newInput(50_000)) // It exceeds the memory for new inputs, so its scan writes a file.
+	slow.waitForFiles("inbox/.tallyport-*", 1)
+	other.runFile("a.csv", newInput(smallRowCount))
+}
+
+func TestReadOnlyDirectoryIsNotReadInEachScan(t *testing.T) {
+	const fileCount = 50
+	w, input := newWatchedDirectory(t), newInput(50_000)
+	for index := range fileCount {
+		require.NoError(t, os.Chtimes(w.writeInput(fmt.Sprint("day/", index), input), time.Time{}, time.Unix(1000, 0)))
+	}
+	directory := filepath.Join(w.path, "inbox", "day")
+	require.NoError(t, os.Chmod(directory, 0o555))
+	defer func() { require.NoError(t, os.Chmod(directory, 0o755)) }()
+	// In a user namespace without a mapping, root must obey the mode too.
+	command := exec.Command("unshare", "--user", os.Args[0], "gateway", "run", "--config", w.configPath)
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	defer func() {
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait()
+	}()
+	w.runFile("a.csv", newInput(smallRowCount))
+	counters, err := os.ReadFile(fmt.Sprint("/proc/", command.Process.Pid, "/io"))
+	require.NoError(t, err)
+	var readBytes int
+	_, err = fmt.Sscanf(string(counters), "rchar: %d", &readBytes)
+	require.NoError(t, err)
+	require.Less(t, readBytes, fileCount*len(input)/2)
+}
+
+func TestEachValidNameGetsAResult(t *testing.T) {
+	w := newWatchedDirectory(t)
+	w.startInProcess()
+	long, longest := strings.Repeat("x", 240), strings.Repeat("y", 255)
+	for _, names := range [][2]string{{"S\xfcd/a", "S*d/a.json"}, {long, long + ".json"}, {longest, "y*.json"}, {"log", "log.json"}, {"log.json/b", "b.json"}} {
+		input := newInput(smallRowCount)
+		w.writeInput(names[0], input)
+		w.verifyCertificate(w.readFile(filepath.Join("results", names[1])), input)
+	}
+	w.waitForFiles("inbox/.tallyport*", 0)
+	input := newInput(smallRowCount)
+	w.runJob(w.device, "key=%2F", input)
+	w.collectJob(w.device, "%2F", input)
+}
