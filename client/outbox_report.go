@@ -132,7 +132,7 @@ func (h *Handle) publishEvent(event Event) {
 	switch h.report.addEvent(event); event.Kind {
 	case EventAck:
 		d.ackedDigests = append(d.ackedDigests, h.digest)
-		d.progressAt = max(d.progressAt, d.shard.now+time.Duration(h.request.CostMs)*time.Millisecond)
+		d.progressAt = max(d.progressAt, d.shard.now+h.computeCost())
 	case EventUpload, EventOutcome:
 		d.progressAt = max(d.progressAt, d.shard.now)
 	case EventError:

@@ -65,7 +65,7 @@ func (d *Device) submitToRelay() {
 			break
 		}
 		s.cancelWatches(h)
-		h.relayed = &sender.Job{Value: h, InputBytes: len(h.input), Cost: time.Duration(h.request.CostMs) * time.Millisecond}
+		h.relayed = &sender.Job{Value: h, InputBytes: len(h.input), Cost: h.computeCost()}
 		if state.Value = d; h.resumed {
 			h.relayed.PartlyUploadedTo = state.stored
 		}

@@ -53,10 +53,16 @@ func (h *Handle) applyAnswer(seat record.Owner, answer *deviceprotocol.Answer) {
 	}
 }
 
+// computeCost returns the time of one run, or the request's own cost if the manifest lacks its kernel.
+func (h *Handle) computeCost() time.Duration {
+	costMs, _ := h.device.shard.client.GetManifest().ComputeCostMs(h.request)
+	return time.Duration(max(costMs, h.request.CostMs)) * time.Millisecond
+}
+
 // scheduleOutcomeTimeout expects the outcome one run from now.
 func (h *Handle) scheduleOutcomeTimeout() {
 	s := h.device.shard
-	s.scheduleDeadline(&h.deadline, time.Duration(h.request.CostMs)*time.Millisecond+initialTimeout+s.client.getSeatTimeout())
+	s.scheduleDeadline(&h.deadline, h.computeCost()+initialTimeout+s.client.getSeatTimeout())
 }
 
 // collectElsewhere subscribes at a seat that this round has not asked, if there is one.

@@ -55,7 +55,7 @@ func (u *Uplink) Code(c *codec.Codec) {
 // NoRelay is the Proposal.RelayIndex that makes the device upload to the replicas.
 const NoRelay = math.MaxUint16
 
-// NewJob describes request to a policy.
+// NewJob describes request to a policy. Its CostMs is the request's, which omits the kernel's input cost: manifest.Manifest.ComputeCostMs has both.
 func NewJob(request *record.Request) Job {
 	return Job{DeviceOwner: request.JobID.Device.Owner, Kernel: request.Kernel, CostMs: request.CostMs, InputBytes: request.InputBytes}
 }

@@ -157,7 +157,7 @@ func (r *Relay) completeBinding(j *job) {
 			}
 		}
 	case countTrue(j.fullOwners[:]) >= record.VoteQuorum:
-		if r.binder.longFullUntil = r.now + replyValidity/2; !isLong(&j.Request) {
+		if r.binder.longFullUntil = r.now + replyValidity/2; !isLong(j.cost) {
 			r.binder.fullUntil = r.binder.longFullUntil
 		}
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "the workers' queues are full"))
@@ -169,7 +169,7 @@ func (r *Relay) completeBinding(j *job) {
 }
 
 func (b *binder) getFullUntil(j *job) time.Duration {
-	if isLong(&j.Request) {
+	if isLong(j.cost) {
 		return b.longFullUntil
 	}
 	return b.fullUntil

@@ -33,7 +33,7 @@ func (r *Relay) addCandidates(j *job) {
 // estimateDelay returns what the run of candidate would add to j, by its reply and by the relay's own measurements, which a liar cannot edit.
 func (r *Relay) estimateDelay(j *job, candidate *run) time.Duration {
 	slowdownPercent := max(r.Directory.view.Owners[candidate.Worker.Owner].SlowdownPercent, 100)
-	delay := candidate.reportedWait + getCost(&j.Request)*time.Duration(slowdownPercent-100)/100
+	delay := candidate.reportedWait + j.cost*time.Duration(slowdownPercent-100)/100
 	if candidate.isHeld {
 		delay += maxQueueWait
 	}

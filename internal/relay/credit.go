@@ -16,6 +16,8 @@ const (
 	// Each logged run repays 1/earningDivisor of its price beyond that price, which covers the offers that honest
 	// failures leave unlogged. It is also the most that an owner can use outside the log.
 	earningDivisor = 16
+	// overdraftFactor is the multiple of the limit from which a run that exceeds its cost stops its owner's other offers.
+	overdraftFactor = 2
 	// maxProofAge is the age up to which a proof repays an offer. It exceeds the life of an offer without one.
 	maxProofAge = 10 * time.Second
 	// confirmationRetention exceeds maxProofAge by what the clocks of the log and of a seat may differ.
@@ -33,19 +35,29 @@ type credit struct {
 
 func newCredit(slotCount int) credit { return credit{limit: time.Duration(slotCount) * creditPerSlot} }
 
-func getCost(request *record.Request) time.Duration {
-	return time.Duration(request.CostMs) * time.Millisecond
+// computePrice returns what an offer of known reserves.
+func (known *replicaRun) computePrice() time.Duration {
+	return max(known.cost+time.Duration(known.request.InputBytes)*pricePerInputByte, minPrice)
 }
 
-func computePrice(request *record.Request) time.Duration {
-	return max(getCost(request)+time.Duration(request.InputBytes)*pricePerInputByte, minPrice)
+// computeCharge returns what the owner of known owes for it. That is the price, until the run has taken longer than its cost or has really ended.
+func (known *replicaRun) computeCharge() time.Duration {
+	switch {
+	case !known.holdsCredit || known.hasEnded && known.inputAt == 0 && !known.hasStarted:
+		return 0
+	case known.hasEnded && !known.isRunning && known.vote == nil:
+		return known.computePrice() - known.cost + known.runTime
+	}
+	return known.computePrice() + max(known.runTime-known.cost, 0)
 }
 
 func (c *credit) isAvailable(owner record.Owner) bool { return c.debts[owner] < c.limit }
 
-// charge may exceed the limit, so that a job of any cost can pass.
-func (c *credit) charge(request *record.Request) {
-	c.debts[request.JobID.Device.Owner] += computePrice(request)
+// updateCharge follows each change of computeCharge. The debt may exceed the limit, so that a job of any cost can pass.
+func (c *credit) updateCharge(known *replicaRun) {
+	charge := known.computeCharge()
+	c.addDebt(known.getOwner(), charge-known.charge)
+	known.charge = charge
 }
 
 // confirm reports whether this is the first sign that the log has named this worker for the job. A relay can offer a logged
@@ -67,11 +79,50 @@ func (r *Relay) isRecentProof(now time.Duration, proof *record.Inclusion) bool {
 }
 
 // earn follows each run for which the log has named this worker, offered or not.
-func (c *credit) earn(request *record.Request) {
-	c.repay(request, computePrice(request)/earningDivisor)
+func (c *credit) earn(known *replicaRun) {
+	c.addDebt(known.getOwner(), -known.computePrice()/earningDivisor)
 }
 
-func (c *credit) repay(request *record.Request, amount time.Duration) {
-	debt := &c.debts[request.JobID.Device.Owner]
-	*debt = max(*debt-amount, 0)
+func (c *credit) addDebt(owner record.Owner, amount time.Duration) {
+	c.debts[owner] = max(c.debts[owner]+amount, 0)
+}
+
+// Execution identifies one call of a kernel, which may outlast its task.
+type Execution struct{ run *replicaRun }
+
+// StartExecution reports that the job's kernel starts. The caller passes the result to FinishExecution.
+func (p *Replica) StartExecution(requestDigest record.Digest) Execution {
+	known := p.byDigest[requestDigest]
+	if known != nil {
+		known.hasStarted, known.isRunning = true, true
+	}
+	return Execution{known}
+}
+
+// FinishExecution reports that the kernel has returned, with or without an output. runTime excludes its suspensions.
+func (p *Replica) FinishExecution(execution Execution, runTime time.Duration) {
+	known := execution.run
+	if known == nil {
+		return
+	}
+	known.isRunning, known.runTime = false, known.runTime+runTime
+	p.credit.updateCharge(known)
+	if known.holdsCredit && known.runTime > known.cost && p.credit.debts[known.getOwner()] >= overdraftFactor*p.credit.limit {
+		p.holdWaitingRuns(known.getOwner())
+	}
+}
+
+// holdWaitingRuns withdraws the credit from the runs of owner that have not started, since their prices may be as far too low.
+func (p *Replica) holdWaitingRuns(owner record.Owner) {
+	for _, known := range p.runs {
+		if known.getOwner() != owner || !known.holdsCredit || known.hasStarted || known.hasEnded || known.vote != nil || known.listedAt != 0 {
+			continue
+		}
+		p.countRun(known, -1)
+		known.holdsCredit, known.isHeld, known.isPending = false, true, true
+		p.countRun(known, 1)
+		p.credit.updateCharge(known)
+		p.emit(AcceptRun{Request: known.request, RequestDigest: known.requestDigest, Relay: known.relay})
+		p.requestProof(known)
+	}
 }

@@ -69,7 +69,7 @@ func (r *Relay) replaceSubscriber(j *job, submission *Submission) {
 
 func (r *Relay) startJob(submission Submission) {
 	r.lastSerial++
-	j := &job{Submission: submission, serial: r.lastSerial, submittedAt: r.now, mayProceed: !submission.IsAhead, expiresAt: r.now + inputTimeout, binding: binding{isDeferred: true}}
+	j := &job{Submission: submission, serial: r.lastSerial, cost: r.computeCost(&submission.Request), submittedAt: r.now, mayProceed: !submission.IsAhead, expiresAt: r.now + inputTimeout, binding: binding{isDeferred: true}}
 	r.byDigest[j.RequestDigest], r.byTag[j.getTag()], r.bySubscriber[j.Subscriber] = j, j, j
 	heap.Push(&r.timers, j)
 	device, sequence := j.getDevice(), j.Request.JobID.Sequence

@@ -74,7 +74,7 @@ type EndTask struct {
 	MayBeLogged bool
 }
 
-// AcceptRun makes the worker take the job's input from Relay and Replicas, and with MayStart run it. It may be repeated, and
+// AcceptRun makes the worker take the job's input from Relay and Replicas, and with MayStart run it. Without, it withdraws a run that waits for a slot. It may be repeated, and
 // Replicas is nil if they stay the same. The caller reports an input or a vote that it has already.
 type AcceptRun struct {
 	Request       *record.Request

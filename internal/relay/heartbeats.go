@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
-	"github.com/kaldmark-port/tallyport/record"
 )
 
 // This file finds a replica that has stopped in a long run, whose vote is due only at its end. The replica's seat may have
@@ -17,12 +16,12 @@ const (
 	heartbeatTimeout  = 400 * time.Millisecond
 )
 
-func hasHeartbeats(request *record.Request) bool { return getCost(request) >= minHeartbeatCost }
+func hasHeartbeats(cost time.Duration) bool { return cost >= minHeartbeatCost }
 
 // sendHeartbeat does nothing unless one is due.
 func (p *Replica) sendHeartbeat(now time.Duration, known *replicaRun) {
 	isAwaited := known.relay != nil && known.relay.TLSKey != p.relay.Directory.key && known.vote == nil
-	if isAwaited && hasHeartbeats(known.request) && now-max(known.acceptedAt, known.heartbeatAt) >= heartbeatInterval {
+	if isAwaited && hasHeartbeats(known.cost) && now-max(known.acceptedAt, known.heartbeatAt) >= heartbeatInterval {
 		known.heartbeatAt = now
 		p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerHeartbeat, RequestDigest: known.requestDigest}})
 	}
@@ -30,7 +29,7 @@ func (p *Replica) sendHeartbeat(now time.Duration, known *replicaRun) {
 
 // getHeartbeatDueAt returns 0 unless open, which has its input, sends heartbeats.
 func (r *Relay) getHeartbeatDueAt(j *job, open *run) time.Duration {
-	if !hasHeartbeats(&j.Request) || r.isOwn(open) {
+	if !hasHeartbeats(j.cost) || r.isOwn(open) {
 		return 0
 	}
 	return max(open.inputAt, open.heartbeatAt) + r.extendLogTimeout(heartbeatTimeout)

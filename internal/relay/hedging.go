@@ -62,10 +62,9 @@ func (r *Relay) handleVote(j *job, voter *run, vote *payload.Vote) {
 	if voter.hasVoted || vote.RequestDigest != j.RequestDigest || vote.Worker != voter.Worker || vote.Key != voter.TLSKey {
 		return
 	}
-	cost := time.Duration(j.Request.CostMs) * time.Millisecond
-	duration := cost
+	duration := j.cost
 	if voter.inputAt != 0 {
-		duration = max(r.now-j.getStartAt(voter)-voter.wait, cost)
+		duration = max(r.now-j.getStartAt(voter)-voter.wait, j.cost)
 	}
 	if j.firstVoteAt == 0 {
 		j.firstVoteAt, j.runDuration = r.now, duration
@@ -135,7 +134,7 @@ func (r *Relay) startHedges(j *job) {
 	}
 	earlierCount := len(j.runs)
 	// A hedge that must queue for a large part of its run time is unlikely to finish first. While jobs are refused for slots, it would displace one.
-	isPromising := !r.isOverloaded(j) && r.binder.getUsualWait(r.now) <= getCost(&j.Request)/2+minVoteTimeout || j.hasLostRun()
+	isPromising := !r.isOverloaded(j) && r.binder.getUsualWait(r.now) <= j.cost/2+minVoteTimeout || j.hasLostRun()
 	if isPromising && r.hedger.debt < max(minHedgeBurst, float64(len(r.byTag)-r.backlog.waitingCount)) && r.addRuns(j, count, 1) {
 		j.hedgeRetryAt = 0
 	} else {

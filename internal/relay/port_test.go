@@ -113,11 +113,19 @@ func newEndpoint(id record.WorkerID) record.Endpoint {
 	return record.Endpoint{Worker: id, TLSKey: record.PublicKey{1, byte(id.Owner), byte(id.Index)}}
 }
 
+// computeCost gives the kernel "sized" an input cost of 1 ms for each KiB.
+func computeCost(request *record.Request) time.Duration {
+	if request.Kernel == "sized" {
+		return time.Duration(request.CostMs+request.InputBytes>>10) * time.Millisecond
+	}
+	return time.Duration(request.CostMs) * time.Millisecond
+}
+
 func newPort(t *testing.T, seed uint64) *port {
 	policy, err := placement.New(placement.NameLoadAware, placement.Options{Seed: seed})
 	require.NoError(t, err)
 	p := &port{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), relay: New(0, newEndpoint(record.WorkerID{}).TLSKey, policy), now: time.Second,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), relay: New(0, newEndpoint(record.WorkerID{}).TLSKey, policy, computeCost), now: time.Second,
 		jobs: map[record.Digest]*modelJob{}, sentSequences: map[string]uint64{}, heads: map[string]uint64{},
 	}
 	var fleet relayprotocol.Fleet

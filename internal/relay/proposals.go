@@ -58,7 +58,7 @@ func (r *Relay) awaitsProposal(j *job) bool {
 		}
 		j.proposal.dueAt = r.now + r.getProposalTimeout()
 		r.pauseAfterTimeouts()
-		query := &relayprotocol.ProposalQuery{Tag: j.getTag(), Kernel: j.Request.Kernel, CostMs: j.Request.CostMs, InputBytes: j.Request.InputBytes}
+		query := &relayprotocol.ProposalQuery{Tag: j.getTag(), Kernel: j.Request.Kernel, CostMs: j.getCostMs(), InputBytes: j.Request.InputBytes}
 		r.emit(SendToSeat{Seat: own, ProposalQuery: query})
 	}
 	return j.proposal.dueAt != 0

@@ -62,8 +62,9 @@ type Relay struct {
 	ExtraReplicaCount int
 
 	effectQueue
-	now   time.Duration
-	stats Stats
+	computeCost func(*record.Request) time.Duration
+	now         time.Duration
+	stats       Stats
 
 	lastSerial   uint64
 	byDigest     map[record.Digest]*job
@@ -94,6 +95,8 @@ type Stats struct{ Refusals, Bypasses, Hedges, CarrierChanges, DeviceMoves uint6
 type job struct {
 	Submission
 	serial uint64
+	// cost is the slot time of one run, as the log charges it. The request's own omits the input's.
+	cost time.Duration
 	// linksFullAt is when the job, with its input, first found no links, or 0.
 	submittedAt, linksFullAt time.Duration
 	// inputAt is when the relay had the verified input, or 0.
@@ -113,12 +116,15 @@ type job struct {
 // getTag returns the tag of the job's subscriptions at the seats.
 func (j *job) getTag() uint32 { return uint32(j.serial) }
 
+func (j *job) getCostMs() uint32 { return uint32(j.cost.Milliseconds()) }
+
 func (j *job) getDevice() record.DeviceID { return j.Request.JobID.Device }
 
-// New returns the Relay of a worker of owner. It refuses jobs until its Directory lists key.
-func New(owner record.Owner, key record.PublicKey, policy placement.Policy) *Relay {
+// New returns the Relay of a worker of owner. It refuses jobs until its Directory lists key. computeCost returns
+// the slot time of one run, as manifest.Manifest.ComputeCostMs does.
+func New(owner record.Owner, key record.PublicKey, policy placement.Policy, computeCost func(*record.Request) time.Duration) *Relay {
 	return &Relay{
-		Directory: Directory{owner: owner, key: key, deviceKeys: map[string]record.PublicKey{}}, Policy: policy,
+		Directory: Directory{owner: owner, key: key, deviceKeys: map[string]record.PublicKey{}}, Policy: policy, computeCost: computeCost,
 		byDigest: map[record.Digest]*job{}, byTag: map[uint32]*job{}, bySubscriber: map[Subscriber]*job{},
 		unsent: map[record.DeviceID][]*job{}, refusals: map[record.DeviceID]refusal{},
 		binder: newBinder(), hedger: newHedger(), carriers: newCarriers(owner), link: linkMeter{transfers: map[record.Digest]*incomingTransfer{}},

@@ -59,6 +59,9 @@ type ownerRuns struct {
 type replicaRun struct {
 	request       *record.Request
 	requestDigest record.Digest
+	// cost is as for a job. runTime sums the kernel's calls that have returned, and charge is the run's part of its owner's debt.
+	cost, runTime, charge           time.Duration
+	hasStarted, isRunning, hasEnded bool
 	// relay gets the vote. It is nil if only the own seat has asked for the run.
 	relay *record.Endpoint
 	// listedAt is 0 until the own seat has sent the task. expiresAt applies until then.
@@ -73,6 +76,8 @@ type replicaRun struct {
 	isPending                     bool
 	hasAskedForProof, awaitsProof bool
 }
+
+func (known *replicaRun) getOwner() record.Owner { return known.request.JobID.Device.Owner }
 
 // NewReplica returns the Replica of the worker of relay, whose directory and log time it shares.
 func NewReplica(relay *Relay, slots Slots, slotCount int) *Replica {
@@ -108,7 +113,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	}
 	runCount, wait, isFirst := p.estimateWait(owner)
 	reply := relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, RequestDigest: offer.RequestDigest, Owner: directory.owner, RunCount: uint32(runCount), WaitMs: uint32(wait.Milliseconds())}
-	known := p.byDigest[offer.RequestDigest]
+	known, cost := p.byDigest[offer.RequestDigest], p.relay.computeCost(offer.Request)
 	needsLink, isLinkFull := known == nil && key != directory.key && isStreamed(offer.Request), false
 	if needsLink {
 		var linkWait time.Duration
@@ -121,7 +126,7 @@ func (p *Replica) HandleOffer(now time.Duration, key record.PublicKey, offer *re
 	case known != nil:
 	case wait > 0 && !offer.MayQueue:
 		reply.Verdict = relayprotocol.Busy
-	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount || p.isOvercommitted(now, offer.Request):
+	case wait > maxQueueWait && !isFirst || !p.hasCredit(owner) && p.owners[owner].heldCount >= p.maxHeldCount || p.isOvercommitted(now, owner, cost):
 		reply.Verdict = relayprotocol.Full
 	case isLinkFull:
 		reply.Verdict = relayprotocol.LinkFull
@@ -149,13 +154,12 @@ func isOfferFor(offer *relayprotocol.PeerMessage, owner record.Owner) bool {
 	return slices.ContainsFunc(offer.Replicas, func(id record.WorkerID) bool { return id.Owner == owner })
 }
 
-// isLong reports whether a run of request has little time to spare for a suspension, and causes a long one.
-func isLong(request *record.Request) bool { return getCost(request) >= maxBacklog }
+// isLong reports whether a run of cost has little time to spare for a suspension, and causes a long one.
+func isLong(cost time.Duration) bool { return cost >= maxBacklog }
 
-// isOvercommitted reports whether a run of request could make an accepted one miss its deadline, even if it would itself start at once.
+// isOvercommitted reports whether a run of owner and cost could make an accepted one miss its deadline, even if it would itself start at once.
 // It ignores the runs that it preempts unless both are long, so that a flood does not get it refused.
-func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bool {
-	owner, cost := request.JobID.Device.Owner, getCost(request)
+func (p *Replica) isOvercommitted(now time.Duration, owner record.Owner, cost time.Duration) bool {
 	ownClass, limit := p.relay.Directory.GetPriority(owner).Class, max(maxBacklog-cost, minBacklog)
 	if ownClass == priority.Guaranteed {
 		limit *= 2
@@ -164,7 +168,7 @@ func (p *Replica) isOvercommitted(now time.Duration, request *record.Request) bo
 		return class <= ownClass || class != priority.Penalized && min(cost, runCost) >= maxBacklog
 	}
 	own, rivalCount := &p.owners[owner], 0
-	if isLong(request) {
+	if isLong(cost) {
 		rivalCount = p.countRivalOffers(owner)
 	}
 	return p.slots.ExceedsBacklog(now, cost, own.pendingCount+rivalCount, own.pendingCost+time.Duration(rivalCount)*cost, limit, isProtected)
@@ -177,9 +181,9 @@ func (p *Replica) countRivalOffers(owner record.Owner) int {
 	readyCount := 0
 	for _, known := range p.byDigest {
 		switch {
-		case !isLong(known.request) || known.vote != nil:
+		case !isLong(known.cost) || known.vote != nil:
 		case known.isPending:
-			hasOffer[known.request.JobID.Device.Owner] = true
+			hasOffer[known.getOwner()] = true
 		default:
 			readyCount++
 		}
@@ -201,7 +205,7 @@ func (p *Replica) acceptOffer(now time.Duration, offer *relayprotocol.PeerMessag
 		added.expiresAt = now + outcomeTimeout
 	} else if added.isHeld = !p.hasCredit(offer.Request.JobID.Device.Owner); !added.isHeld {
 		added.holdsCredit = true
-		p.credit.charge(offer.Request)
+		p.credit.updateCharge(added)
 	}
 	added.isPending = true
 	p.countRun(added, 1)
@@ -209,20 +213,20 @@ func (p *Replica) acceptOffer(now time.Duration, offer *relayprotocol.PeerMessag
 }
 
 func (p *Replica) addRun(request *record.Request, requestDigest record.Digest) *replicaRun {
-	added := &replicaRun{request: request, requestDigest: requestDigest}
+	added := &replicaRun{request: request, requestDigest: requestDigest, cost: p.relay.computeCost(request)}
 	p.byDigest[requestDigest], p.runs = added, append(p.runs, added)
 	return added
 }
 
 // countRun adds known to the counts of its owner, or with sign -1 removes it.
 func (p *Replica) countRun(known *replicaRun, sign int) {
-	counts := &p.owners[known.request.JobID.Device.Owner]
+	counts := &p.owners[known.getOwner()]
 	if known.isHeld {
 		counts.heldCount += sign
 	}
 	if known.isPending {
 		counts.pendingCount += sign
-		counts.pendingCost += time.Duration(sign) * getCost(known.request)
+		counts.pendingCost += time.Duration(sign) * known.cost
 	}
 }
 
@@ -306,10 +310,9 @@ func (p *Replica) HandleProof(now time.Duration, key record.PublicKey, proof *re
 func (p *Replica) confirmRun(now time.Duration, known *replicaRun) bool {
 	isFirst := p.credit.confirm(now, known.requestDigest)
 	if isFirst {
-		if p.credit.earn(known.request); known.holdsCredit {
-			known.holdsCredit = false
-			p.credit.repay(known.request, computePrice(known.request))
-		}
+		known.holdsCredit = false
+		p.credit.updateCharge(known)
+		p.credit.earn(known)
 	}
 	if known.isHeld && (isFirst || known.listedAt != 0) {
 		p.countRun(known, -1)
@@ -336,18 +339,14 @@ func (p *Replica) HandleEnd(now time.Duration, requestDigest record.Digest) {
 		return
 	}
 	delete(p.byDigest, requestDigest)
-	switch p.countRun(known, -1); {
-	case !known.holdsCredit || known.vote != nil:
-	case known.inputAt == 0:
-		p.credit.repay(known.request, computePrice(known.request))
-	default:
-		p.credit.repay(known.request, max(getCost(known.request)-(now-known.inputAt), 0))
-	}
+	p.countRun(known, -1)
+	known.hasEnded = true
+	p.credit.updateCharge(known)
 }
 
 // getProofRequestDelay waits long while the owner has most of its credit, since the request burdens a relay that may be overloaded.
 func (p *Replica) getProofRequestDelay(known *replicaRun) time.Duration {
-	if p.credit.debts[known.request.JobID.Device.Owner] < p.credit.limit/4 {
+	if p.credit.debts[known.getOwner()] < p.credit.limit/4 {
 		return maxLogTimeout
 	}
 	return seatLagTimeout
@@ -355,20 +354,27 @@ func (p *Replica) getProofRequestDelay(known *replicaRun) time.Duration {
 
 // HandleTick is due every few tens of milliseconds while the worker has a run.
 func (p *Replica) HandleTick(now time.Duration) {
-	p.runs = slices.DeleteFunc(p.runs, func(known *replicaRun) bool { return p.byDigest[known.requestDigest] != known })
+	p.runs = slices.DeleteFunc(p.runs, func(known *replicaRun) bool { return known.hasEnded })
 	for _, known := range p.runs {
 		switch p.sendHeartbeat(now, known); {
 		case known.listedAt != 0:
 			// A seat that lags sees the job's end as late as it saw its start.
-			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+getCost(known.request))+p.relay.extendLogTimeout(voteFallbackDelay) {
+			if known.votedAt != 0 && now >= max(known.votedAt, known.listedAt+known.cost)+p.relay.extendLogTimeout(voteFallbackDelay) {
 				known.votedAt = 0
 				p.emit(ReportVote{known.requestDigest})
 			}
 		case now >= known.expiresAt:
 			p.HandleRelease(now, known.relay.TLSKey, known.requestDigest)
-		case known.holdsCredit && !known.hasAskedForProof && now-known.acceptedAt >= p.getProofRequestDelay(known):
-			known.hasAskedForProof, known.awaitsProof = true, true
-			p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: known.requestDigest}})
+		case known.holdsCredit && now-known.acceptedAt >= p.getProofRequestDelay(known):
+			p.requestProof(known)
 		}
+	}
+}
+
+// requestProof asks only once.
+func (p *Replica) requestProof(known *replicaRun) {
+	if !known.hasAskedForProof {
+		known.hasAskedForProof, known.awaitsProof = true, true
+		p.emit(SendToPeer{*known.relay, relayprotocol.PeerMessage{Kind: relayprotocol.PeerProofRequest, RequestDigest: known.requestDigest}})
 	}
 }

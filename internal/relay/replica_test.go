@@ -102,11 +102,14 @@ func TestReleasedRunCostsOnlyWhatItUsed(t *testing.T) {
 	r := newReplicaTest(t, 1)
 	for _, usedTime := range []time.Duration{-1, 300 * time.Millisecond} {
 		offer := r.newOffer(1, 900, true)
+		var execution Execution
 		if r.sendOffer(offer); usedTime >= 0 {
 			r.HandleInput(r.now, offer.RequestDigest)
+			execution = r.StartExecution(offer.RequestDigest)
 		}
 		r.now += usedTime
 		r.HandleRelease(r.now, rivalRelay.TLSKey, offer.RequestDigest)
+		r.FinishExecution(execution, usedTime)
 	}
 	require.Equal(t, 7, r.countUnloggedRuns())
 }
@@ -240,7 +243,7 @@ func TestFloodOfShortRunsGetsNoLongRunRefused(t *testing.T) {
 func TestRefusedLongJobGetsNoShortJobRefused(t *testing.T) {
 	p := newPort(t, 1)
 	p.getVerdict = func(_ record.WorkerID, offer *relayprotocol.PeerMessage) relayprotocol.Verdict {
-		if isLong(offer.Request) {
+		if isLong(computeCost(offer.Request)) {
 			return relayprotocol.Full
 		}
 		return relayprotocol.Accepted

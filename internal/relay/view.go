@@ -29,7 +29,7 @@ func (r *Relay) proposeWorkers(j *job, includesBusy bool, leniency int) (propose
 	r.Directory.excludeWorkersWithoutKernel(view, self.Worker, &j.Request)
 	isExcluded := r.excludeWorkers(view, j, includesBusy, leniency)
 	described := placement.NewJob(&j.Request)
-	described.Uplink = placement.Uplink{HasHome: true, HomeIndex: self.Worker.Index}
+	described.CostMs, described.Uplink = j.getCostMs(), placement.Uplink{HasHome: true, HomeIndex: self.Worker.Index}
 	proposals, err := r.Policy.Propose(context.Background(), view, []placement.Job{described})
 	if err != nil {
 		return nil

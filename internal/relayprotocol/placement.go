@@ -21,8 +21,9 @@ func (s *PlacementSettings) Code(c *codec.Codec) {
 
 // ProposalQuery asks the own seat's policy about one job.
 type ProposalQuery struct {
-	Tag                uint32
-	Kernel             string
+	Tag    uint32
+	Kernel string
+	// CostMs includes the input's.
 	CostMs, InputBytes uint32
 }
 

@@ -14,7 +14,7 @@ import (
 func TestChannelsPassAFullBacklogInTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const channelCount = 3
-		w := &worker{relay: relay.New(0, record.PublicKey{}, nil), backlogTurns: make(chan struct{}, 1)}
+		w := &worker{relay: relay.New(0, record.PublicKey{}, nil, nil), backlogTurns: make(chan struct{}, 1)}
 		w.isBacklogFull.Store(true)
 		var passedBits atomic.Uint32
 		for index := range channelCount {

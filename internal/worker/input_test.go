@@ -33,7 +33,10 @@ func (*peer) HandlePull(record.Digest, record.PublicKey) error { return upload.E
 func newPeer(t *testing.T, key ed25519.PrivateKey) *peer {
 	p := new(peer)
 	options := upload.ClientOptions{Network: workertest.GetNetwork(t), StallTimeout: workertest.Timeout}
-	p.Node = upload.NewNode(upload.NodeOptions{ClientOptions: options, Key: key, Handler: p, ReceivedBytes: new(atomic.Uint64)})
+	p.Node = upload.NewNode(upload.NodeOptions{
+		ClientOptions: options, Key: key, Handler: p, ReceivedBytes: new(atomic.Uint64),
+		HandleMessage: func(record.PublicKey, []byte) error { return nil },
+	})
 	t.Cleanup(p.Close)
 	return p
 }

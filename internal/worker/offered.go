@@ -135,6 +135,9 @@ func (w *worker) acceptRunLocked(accepted *relay.AcceptRun) {
 	}
 	if accepted.MayStart && !t.Runs {
 		t.Runs, t.hasUnlistedRun = true, true
+	} else if !accepted.MayStart && t.hasUnlistedRun {
+		t.Runs, t.hasUnlistedRun = false, false
+		w.stopRunLocked(t)
 	}
 	if t.input != nil {
 		w.replica.HandleInput(w.getRelayTime(), t.RequestDigest)

@@ -22,7 +22,7 @@ func (w *worker) createRelay() {
 	if w.WrapPolicy != nil {
 		policy = w.WrapPolicy(policy)
 	}
-	w.relay = relay.New(w.config.Owner, w.publicKey, policy)
+	w.relay = relay.New(w.config.Owner, w.publicKey, policy, w.computeCost)
 	w.replica = relay.NewReplica(w.relay, w.slots, w.config.Slots)
 	w.verifier, w.ownSeatFound, w.rivalSeatsNeeded = certificate.NewVerifier(w.config.Manifest), make(chan struct{}), make(chan struct{})
 	w.backlogTurns = make(chan struct{}, 1)

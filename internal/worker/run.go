@@ -37,10 +37,15 @@ func (w *worker) queueRunLocked(t *task) {
 	}
 }
 
+// computeCost returns the slot time that the log charges for a run of request, or the request's own cost if its kernel is no longer listed.
+func (w *worker) computeCost(request *record.Request) time.Duration {
+	costMs, _ := w.config.Manifest.GetLatest().ComputeCostMs(request)
+	return time.Duration(max(costMs, request.CostMs)) * time.Millisecond
+}
+
 func (w *worker) newEntry(t *task) slots.Entry[*task] {
-	cost := time.Duration(t.Request.CostMs) * time.Millisecond
 	return slots.Entry[*task]{
-		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
+		Run: t, Owner: t.getDeviceOwner(), Class: t.Class, Share: t.Share, Cost: w.computeCost(t.Request), AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
 		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
 		IsCostEstimated: w.kernels.FindOffer(t.Request.Kernel, t.Request.KernelVersion) != nil,
 	}
@@ -77,7 +82,7 @@ func (w *worker) startRunsLocked() {
 }
 
 func (w *worker) suspendRunLocked(t *task) {
-	t.state = runSuspended
+	t.state, t.runTime = runSuspended, t.runTime+w.getUptime()-t.resumedAt
 	t.gate.Suspend()
 	w.Counters.suspensions.Add(1)
 	w.Counters.activeRuns.Add(-1)
@@ -86,13 +91,13 @@ func (w *worker) suspendRunLocked(t *task) {
 // startRunLocked starts or resumes the run of t, which has a slot.
 func (w *worker) startRunLocked(t *task) {
 	w.Counters.activeRuns.Add(1)
-	if t.state == runSuspended {
+	if t.resumedAt = w.getUptime(); t.state == runSuspended {
 		t.state = runActive
 		t.gate.Resume()
 		return
 	}
 	request, input, vote := t.Request, t.input, record.Vote{RequestDigest: t.RequestDigest, Worker: w.getWorkerID(t)}
-	t.gate = work.Gate{}
+	t.gate, t.execution, t.runTime = work.Gate{}, w.replica.StartExecution(t.RequestDigest), 0
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
 	input.Retain()
@@ -146,7 +151,9 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 	defer w.mutex.Unlock()
 	if t.state != runSuspended {
 		w.Counters.activeRuns.Add(-1)
+		t.runTime += w.getUptime() - t.resumedAt
 	}
+	w.replica.FinishExecution(t.execution, t.runTime)
 	w.endOverrunWatchLocked(t)
 	if err == nil {
 		w.slots.Complete(t, w.getUptime())
@@ -163,7 +170,6 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 		if !t.ended && t.Runs {
 			w.replica.HandleVote(w.getRelayTime(), &t.vote)
 		}
-		w.performRelayEffectsLocked()
 	case ctx.Err() != nil:
 		t.state = runNotStarted
 		w.Counters.runsCanceled.Add(1)
@@ -180,5 +186,6 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 			go w.Logger.Error("kernel failed", "job", w.config.Manifest.FormatJobID(t.Request.JobID), "kernel", t.Request.Kernel, "failures", count, "error", err)
 		}
 	}
+	w.performRelayEffectsLocked()
 	w.reviewSlotsLocked()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/priority"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
@@ -69,6 +70,9 @@ type task struct {
 	state     runState
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
 	gate      work.Gate
+	execution relay.Execution
+	// runTime is how long the kernel has run before resumedAt, with a slot or as an overrun.
+	runTime, resumedAt time.Duration
 	// vote is set with runSucceeded.
 	vote payload.Vote
 

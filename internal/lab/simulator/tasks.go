@@ -36,10 +36,17 @@ type kernelRun struct {
 	// resumedAt is 0 unless the run has a slot.
 	resumedAt time.Duration
 	usage     *usage
+	// execution is nil until the run has had a slot.
+	execution *relay.Execution
 }
 
 // computeOutput is the kernel of honest workers.
 func computeOutput(requestDigest record.Digest) []byte { return requestDigest[:8] }
+
+func (s *simulation) computeCost(request *record.Request) time.Duration {
+	costMs, _ := s.consortium.Manifest.ComputeCostMs(request)
+	return time.Duration(max(costMs, request.CostMs)) * time.Millisecond
+}
 
 func (t *task) isRelay(key record.PublicKey) bool { return t.Relay != nil && t.Relay.TLSKey == key }
 
@@ -139,6 +146,9 @@ func (w *worker) acceptRun(accepted *relay.AcceptRun) {
 	}
 	if accepted.MayStart && !t.Runs {
 		t.Runs, t.hasUnlistedRun = true, true
+	} else if !accepted.MayStart && t.hasUnlistedRun {
+		t.Runs, t.hasUnlistedRun = false, false
+		w.stopRun(t)
 	}
 	if t.input != nil {
 		w.replica.HandleInput(w.getUptime(), t.RequestDigest)
@@ -200,7 +210,7 @@ func (w *worker) queueRun(t *task) {
 	if !t.Runs || t.hasEnded || t.run != nil || t.vote != nil || t.input == nil {
 		return
 	}
-	s, cost := w.simulation, time.Duration(t.Request.CostMs)*time.Millisecond
+	s, cost := w.simulation, w.simulation.computeCost(t.Request)
 	t.run = &kernelRun{remaining: w.applySlowdown(s.now, s.drawDuration(cost, cost+cost/16)), usage: s.checker.addUsage(w, t)}
 	w.slots.Push(slots.Entry[*task]{
 		Run: t, Owner: t.Request.JobID.Device.Owner, Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
@@ -211,7 +221,9 @@ func (w *worker) queueRun(t *task) {
 // startRun starts or resumes the run of t.
 func (w *worker) startRun(t *task) {
 	run, resumedAt := t.run, w.getUptime()
-	run.resumedAt = resumedAt
+	if run.resumedAt = resumedAt; run.execution == nil {
+		run.execution = new(w.replica.StartExecution(t.RequestDigest))
+	}
 	w.schedule(run.remaining, func() {
 		if t.run == run && run.resumedAt == resumedAt {
 			w.finishRun(t)
@@ -229,17 +241,22 @@ func (w *worker) suspendRun(t *task) {
 
 func (w *worker) stopRun(t *task) {
 	if t.run != nil {
-		w.suspendRun(t)
 		w.slots.Remove(t)
-		t.run = nil
+		w.endExecution(t)
 	}
+}
+
+func (w *worker) endExecution(t *task) {
+	if w.suspendRun(t); t.run.execution != nil {
+		w.replica.FinishExecution(*t.run.execution, t.run.usage.duration)
+	}
+	t.run = nil
 }
 
 func (w *worker) finishRun(t *task) {
 	s := w.simulation
 	w.slots.Complete(t, w.getUptime())
-	w.suspendRun(t)
-	if t.run = nil; s.drawLie(w.owner, lieWithheldRuns) {
+	if w.endExecution(t); s.drawLie(w.owner, lieWithheldRuns) {
 		t.Runs = false
 		return
 	}

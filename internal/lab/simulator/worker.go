@@ -76,7 +76,7 @@ func (h *workerHost) start() {
 	s := h.simulation
 	policy, err := placement.New(placement.NameLoadAware, placement.Options{Seed: s.random.Uint64()})
 	requireNoError(err)
-	w := &worker{workerHost: h, relay: relay.New(h.owner, h.publicKey, policy), slots: slots.New[*task](h.slotCount)}
+	w := &worker{workerHost: h, relay: relay.New(h.owner, h.publicKey, policy, h.simulation.computeCost), slots: slots.New[*task](h.slotCount)}
 	w.replica = relay.NewReplica(w.relay, w.slots, h.slotCount)
 	w.uploader = uploader{program: &w.program, key: h.publicKey, peers: map[record.PublicKey]*socket{}}
 	h.process, w.acceptSocket = w, w.acceptConnection

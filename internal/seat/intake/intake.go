@@ -300,14 +300,16 @@ func (in *Intake) admitRequest(state *scheduler.Scheduler, signed *Request, chec
 	in.config.Recorder.Record(checked.requestDigest, jobtrace.Admitted)
 	in.chains.extendChain(waiting)
 	in.waiting = append(in.waiting, waiting)
-	in.addUnplaced(signed, checked)
+	in.addUnplaced(signed, checked, uint32(work.CostMs))
 	previousSequence := in.admittedSequences[jobID.Device]
 	in.admittedSequences[jobID.Device] = max(previousSequence, jobID.Sequence)
 	return Verdict{Code: Pending, IsNew: true, IsReadmitted: jobID.Sequence <= previousSequence}
 }
 
-func (in *Intake) addUnplaced(signed *Request, checked *credential) {
+func (in *Intake) addUnplaced(signed *Request, checked *credential, costMs uint32) {
 	submission := mempool.Submission{RequestDigest: checked.requestDigest}
 	submission.SignedRequest, submission.DeviceKey = signed.SignedRequest, checked.deviceKey
-	in.unplaced, in.unplacedJobs = append(in.unplaced, submission), append(in.unplacedJobs, placement.NewJob(&signed.Request))
+	described := placement.NewJob(&signed.Request)
+	described.CostMs = costMs
+	in.unplaced, in.unplacedJobs = append(in.unplaced, submission), append(in.unplacedJobs, described)
 }

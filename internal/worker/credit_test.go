@@ -1,0 +1,71 @@
+package worker_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/kernel"
+	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium"
+	"github.com/kaldmark-port/tallyport/internal/upload"
+	"github.com/kaldmark-port/tallyport/internal/worker/workertest"
+	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
+)
+
+// A rival's relay offers runs that take 1 s, and logs none. The worker has 2 slots, and so a credit of 2 s.
+func TestUnloggedRunsStayWithinTheCredit(t *testing.T) {
+	const runTime, inputBytes = time.Second, 16 << 10
+	for name, test := range map[string]struct {
+		inputCostMsPerMiB uint16
+		costMs            uint32
+		offerInterval     time.Duration
+		isReleased        bool
+		maxRunCount       int32
+	}{
+		"input cost":            {inputCostMsPerMiB: 64_000, costMs: 10, maxRunCount: 2},
+		"released at its start": {costMs: 1000, offerInterval: 100 * time.Millisecond, isReleased: true, maxRunCount: 3},
+		"cost too low":          {costMs: 10, offerInterval: runTime, maxRunCount: 3},
+		"burst of those":        {costMs: 10, maxRunCount: 5},
+	} {
+		workertest.RunSubtestInFakeTime(t, name, func(t *testing.T) {
+			sized := testconsortium.New(func(definition *manifest.Definition) {
+				for index := range definition.Kernels {
+					definition.Kernels[index].MinCostMs, definition.Kernels[index].InputCostMsPerMiB = 0, test.inputCostMsPerMiB
+				}
+			}).Manifest
+			var runCount atomic.Int32
+			fleet := startFleet(t, 2, func(_ int, m *member) {
+				m.Config.Manifest, m.Config.Slots = sized, 2
+				m.Options.Runner = workertest.RunnerFunc(func(ctx context.Context, _ kernel.Job) ([]byte, error) {
+					runCount.Add(1)
+					time.Sleep(runTime) // As a user's kernel does, which is worth its start.
+					return []byte("output"), ctx.Err()
+				})
+			})
+			time.Sleep(time.Second)
+			fleet[1].Kill()
+			rival, target := newPeer(t, fleet[1].Config.Key), &fleet[0].Endpoint
+			for range 50 {
+				j := newJob(1, inputBytes, nil)
+				j.Request.CostMs = test.costMs
+				message := relayprotocol.PeerMessage{Kind: relayprotocol.PeerOffer, RequestDigest: sized.ID().Hash(j.Request), Request: j.Request, Replicas: []record.WorkerID{target.Worker}, MayQueue: true}
+				rival.SendMessage(target, codec.Append(nil, &message))
+				rival.StartPush(upload.Push{Peer: target, RequestDigest: message.RequestDigest, Input: upload.WrapBuffer(j.input)}, nil)
+				if time.Sleep(time.Millisecond); test.isReleased {
+					message.Kind = relayprotocol.PeerRelease
+					rival.SendMessage(target, codec.Append(nil, &message))
+				}
+				time.Sleep(test.offerInterval)
+			}
+			time.Sleep(time.Minute)
+			require.GreaterOrEqual(t, runCount.Load(), int32(2))
+			require.LessOrEqual(t, runCount.Load(), test.maxRunCount)
+		})
+	}
+}
