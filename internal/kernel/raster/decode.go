@@ -60,12 +60,12 @@ func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, err
 		if err != nil {
 			return nil, err
 		}
-		return png.Decode(&cancelableReader{ctx, file})
+		return png.Decode(work.NewYieldingReader(ctx, file))
 	case h.needsFallbackDecoder:
 		return decodeJPEG(ctx, input)
 	default: // The file's own Huffman tables replace the default ones.
 		start := strings.NewReader(jpegSignature[:2] + defaultHuffmanSegment)
-		return jpeg.Decode(&cancelableReader{ctx, io.MultiReader(start, bytes.NewReader(input[2:]))})
+		return jpeg.Decode(work.NewYieldingReader(ctx, io.MultiReader(start, bytes.NewReader(input[2:]))))
 	}
 }
 
@@ -120,17 +120,4 @@ func reduceImage(ctx context.Context, source image.Image, factor int, extremes *
 		}
 	}
 	return plane, nil
-}
-
-// cancelableReader makes a decoder stop at its next read after ctx is canceled.
-type cancelableReader struct {
-	ctx    context.Context
-	source io.Reader
-}
-
-func (r *cancelableReader) Read(buffer []byte) (int, error) {
-	if err := work.Yield(r.ctx); err != nil {
-		return 0, err
-	}
-	return r.source.Read(buffer)
 }

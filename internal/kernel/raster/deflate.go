@@ -1,7 +1,9 @@
 package raster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/bits"
 	"slices"
 
@@ -84,29 +86,29 @@ type blockScanner struct {
 // checkDeflateBlocks rejects a zlib stream if starting its blocks takes more than maxUnits.
 func checkDeflateBlocks(ctx context.Context, stream []byte, maxUnits int64) error {
 	const dictionaryFlag = 1 << 13
-	s := blockScanner{data: stream}
+	s, budget := blockScanner{data: stream}, work.NewBudget(ctx, maxUnits)
 	if s.readBits(16)&dictionaryFlag != 0 {
 		s.readBits(32)
 	}
 	for isFinal := false; !isFinal && s.bitCount >= 0; {
 		var err error
-		isFinal, maxUnits = s.readBits(1) == 1, maxUnits-unitsPerDeflateBlock
+		units := int64(unitsPerDeflateBlock)
+		isFinal = s.readBits(1) == 1
 		switch blockType := s.readBits(2); blockType {
 		case 0:
 			s.skipStoredBlock()
 		case 1:
 			err = s.skipSymbols(ctx, fixedLiterals, fixedDistances)
 		case 2:
-			maxUnits -= s.readCodes()
+			units += s.readCodes()
 			err = s.skipSymbols(ctx, &s.literals, &s.distances)
 		default:
 			s.markCorrupt()
 		}
-		if err != nil {
-			return err
-		}
-		if maxUnits < 0 {
+		if err = cmp.Or(err, budget.Spend(units)); errors.Is(err, work.ErrBudgetExceeded) {
 			return work.Rejectf(work.CodeInputTooLarge, "PNG image has too many DEFLATE blocks for its size; save it again with another encoder")
+		} else if err != nil {
+			return err
 		}
 	}
 	if s.bitCount < 0 {

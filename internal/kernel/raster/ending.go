@@ -56,7 +56,7 @@ func (h Header) completeChunk(ctx context.Context, chunk pngChunk, stream []byte
 	if chunk.missingBytes > 0 {
 		checksum := adler32.New()
 		inflated := flate.NewReader(bytes.NewReader(stream[min(len(stream), zlibHeaderBytes):]))
-		if _, err := io.CopyN(checksum, &cancelableReader{ctx, inflated}, 2*h.decodedBytes); !errors.Is(err, io.EOF) {
+		if _, err := io.CopyN(checksum, work.NewYieldingReader(ctx, inflated), 2*h.decodedBytes); !errors.Is(err, io.EOF) {
 			return nil, rejectTruncated(formatPNG)
 		}
 		encoded = append(encoded, checksum.Sum(nil)[zlibChecksumBytes-chunk.missingBytes:]...)

@@ -3,6 +3,7 @@ package raster_test
 import (
 	"bytes"
 	"compress/zlib"
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -91,6 +92,29 @@ func TestBlocksThatOutweighTheirChargeAreRejected(t *testing.T) {
 	}
 	require.NoError(t, decodePadded(100))
 	requireRejection(t, decodePadded(side*side/len(emptyBlocks)), work.CodeInputTooLarge, "DEFLATE blocks")
+}
+
+// yieldCounter counts the calls of work.Yield.
+type yieldCounter struct {
+	context.Context
+	count int
+}
+
+func (c *yieldCounter) Err() error {
+	c.count++
+	return nil
+}
+
+func TestEmptyBlocksCanBeCanceled(t *testing.T) {
+	const zlibHeader, emptyStoredBlock, side = "\x78\x01", "\x00\x00\x00\xff\xff", 4000
+	// The stream ends after the empty blocks, so only their scan can yield.
+	input := encodeGrayPNG(side, side, encodeChunk("IDAT", append([]byte(zlibHeader), bytes.Repeat([]byte(emptyStoredBlock), 1_000_000)...)))
+	header, err := raster.Inspect(input)
+	require.NoError(t, err)
+	ctx := &yieldCounter{Context: t.Context()}
+	_, err = header.Decode(ctx, input, side)
+	require.Error(t, err)
+	require.Greater(t, ctx.count, 40)
 }
 
 func TestSlowStructuresAreCharged(t *testing.T) {
