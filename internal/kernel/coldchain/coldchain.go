@@ -5,6 +5,7 @@
 package coldchain
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"strings"
@@ -49,10 +50,14 @@ func CountRequiredUnits(input []byte) int64 {
 
 // ReadLog returns the readings that Run scores, strictly ascending in time.
 func ReadLog(ctx context.Context, options Options, input []byte) (log templog.Log, clockStepCount int, err error) {
-	if log, err = templog.Parse(ctx, input, options.Options); err != nil {
+	return readLog(ctx, newTextBudget(ctx, countParseUnits(input)), options, input)
+}
+
+func readLog(ctx context.Context, budget *work.Budget, options Options, input []byte) (log templog.Log, clockStepCount int, err error) {
+	if log, err = templog.Parse(ctx, budget, input, options.Options); err != nil {
 		return log, 0, err
 	}
-	if err := options.checkFaultCodes(log); err != nil {
+	if err := cmp.Or(options.checkFaultCodes(log), work.Yield(ctx)); err != nil {
 		return log, 0, err
 	}
 	clockStepCount, err = options.orderReadings(&log)
@@ -61,11 +66,14 @@ func ReadLog(ctx context.Context, options Options, input []byte) (log templog.Lo
 
 // Run analyzes the temperature log in input, using the whole budget of meter.
 func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) (Result, error) {
-	log, clockStepCount, err := ReadLog(ctx, options, input)
+	parseUnits := countParseUnits(input)
+	budget := newTextBudget(ctx, parseUnits)
+	log, clockStepCount, err := readLog(ctx, budget, options, input)
 	if err != nil {
 		return Result{}, err
 	}
-	chargeParsing(meter, len(log.Readings), countParseUnits(input))
+	chargeParsing(meter, len(log.Readings), parseUnits)
+	meter.Charge(max(0, budget.GetSpentUnits()-freeTextUnits))
 	result := summarizeLog(log)
 	result.ClockSteps = clockStepCount
 	result.ExcursionCount, result.ExcursionS, result.Excursions = findExcursions(log.Readings, options)

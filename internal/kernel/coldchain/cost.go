@@ -2,6 +2,7 @@ package coldchain
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math/bits"
 
@@ -22,6 +23,14 @@ const (
 	unitsPerQuote        = 6
 	unitsPerNonASCIIByte = 15
 )
+
+// The work on notes, names and remarks is counted as it is done. freeTextUnits of it are not charged, so that a title changes no output.
+const freeTextUnits, maxTextUnits = 20 * work.UnitsPerMs, 200 * work.UnitsPerMs
+
+// newTextBudget returns the budget for the text of a file whose charge is parseUnits.
+func newTextBudget(ctx context.Context, parseUnits int64) *work.Budget {
+	return work.NewBudget(ctx, maxTextUnits+parseUnits)
+}
 
 // countParseUnits returns the work that templog.Parse needs for input.
 func countParseUnits(input []byte) int64 {

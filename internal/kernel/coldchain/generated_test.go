@@ -146,7 +146,7 @@ func (l *generatedLog) addOrdinaryParts() {
 		},
 		func() { l.preamble = []string{choose(l.Rand, l.metadata...), choose(l.Rand, l.metadata...), ""} },
 		func() {
-			l.footer = []string{"", choose(l.Rand, l.summaries...) + strings.Repeat("|", l.temperatureIndex) + "4.5"}
+			l.footer = []string{"", choose(l.Rand, l.summaries...) + strings.Repeat("|", l.temperatureIndex) + l.rows[0][l.temperatureIndex]}
 		},
 		func() { l.rows = slices.Insert(l.rows, 4, l.header) },
 	} {

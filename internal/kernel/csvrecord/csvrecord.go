@@ -3,6 +3,7 @@ package csvrecord
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
 	"errors"
 	"io"
@@ -20,9 +21,13 @@ const maxRecordBytes = 64 << 10
 
 // DecodeText converts UTF-8, or UTF-16 with a byte-order mark, to UTF-8 in buffer. Invalid bytes become U+FFFD, and a
 // CR that no LF follows becomes LF.
-func DecodeText(buffer, input []byte) ([]byte, error) {
-	text, _, err := transform.Append(unicode.BOMOverride(unicode.UTF8.NewDecoder()), buffer[:0], input)
-	if err != nil {
+func DecodeText(ctx context.Context, buffer, input []byte) ([]byte, error) {
+	decoded := bytes.NewBuffer(slices.Grow(buffer[:0], len(input)+bytes.MinRead))
+	_, err := decoded.ReadFrom(transform.NewReader(work.NewYieldingReader(ctx, bytes.NewReader(input)), unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	text := decoded.Bytes()
+	if err != nil && ctx.Err() != nil {
+		return text, ctx.Err()
+	} else if err != nil {
 		return text, work.Rejectf(work.CodeInvalidInput, "input is not UTF-8 or UTF-16 text")
 	}
 	for remaining := text; ; remaining = remaining[1:] {
@@ -73,6 +78,8 @@ func (r Record) LocateCell(index int) work.Location {
 type Reader struct {
 	csv    *csv.Reader
 	source *boundedSource
+	// MultilineCells are the cells of the last record that are quoted across lines, untrimmed.
+	MultilineCells []work.Location
 }
 
 // boundedSource feeds the CSV parser, and fails once the record that starts at recordOffset exceeds maxRecordBytes.
@@ -94,19 +101,19 @@ func (s *boundedSource) Read(buffer []byte) (int, error) {
 }
 
 // NewReader returns a Reader for a result of DecodeText. It allows a quotation mark within a cell, as in `3" probe`.
-func NewReader(text []byte, delimiter rune) Reader {
+func NewReader(ctx context.Context, text []byte, delimiter rune) *Reader {
 	source := &boundedSource{text: text}
-	parser := csv.NewReader(source)
+	parser := csv.NewReader(work.NewYieldingReader(ctx, source))
 	parser.Comma, parser.FieldsPerRecord, parser.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 	parser.LazyQuotes, parser.ReuseRecord = true, true
-	return Reader{parser, source}
+	return &Reader{csv: parser, source: source}
 }
 
 // GetOffset returns the number of bytes that the records so far cover.
-func (r Reader) GetOffset() int { return int(r.csv.InputOffset()) }
+func (r *Reader) GetOffset() int { return int(r.csv.InputOffset()) }
 
-// ReadRecord returns the next record, whose slice is valid until the next call, or io.EOF, or a rejection.
-func (r Reader) ReadRecord() (Record, error) {
+// ReadRecord returns the next record, whose slice is valid until the next call, or io.EOF, a rejection or the error of the context.
+func (r *Reader) ReadRecord() (Record, error) {
 	for {
 		r.source.recordOffset = r.GetOffset()
 		cells, err := r.csv.Read()
@@ -114,11 +121,14 @@ func (r Reader) ReadRecord() (Record, error) {
 			return Record{}, r.convertError(err)
 		}
 		current := Record{Cells: cells}
+		r.MultilineCells = r.MultilineCells[:0]
 		current.Line, _ = r.csv.FieldPos(0)
 		for index, cell := range cells {
-			if cells[index] = strings.TrimSpace(cell); strings.IndexByte(cell, '\n') >= 0 && r.mayEncloseRow(cell) {
-				return Record{}, current.LocateCell(index).Rejectf("is quoted across lines and may enclose rows; remove stray quotation marks")
+			if strings.IndexByte(cell, '\n') >= 0 {
+				line, _ := r.csv.FieldPos(index)
+				r.MultilineCells = append(r.MultilineCells, work.Location{Line: line, Text: cell})
 			}
+			cells[index] = strings.TrimSpace(cell)
 		}
 		if len(current.TrimCells()) > 0 {
 			return current, nil
@@ -126,17 +136,10 @@ func (r Reader) ReadRecord() (Record, error) {
 	}
 }
 
-func (r Reader) convertError(err error) error {
-	if errors.Is(err, io.EOF) {
-		return io.EOF
+func (r *Reader) convertError(err error) error {
+	if !errors.Is(err, io.ErrShortBuffer) {
+		return err
 	}
 	return work.Rejectf(work.CodeInputTooLarge, "line %d: row is longer than %d bytes, or has an unclosed quotation mark",
 		1+bytes.Count(r.source.text[:r.source.recordOffset], []byte("\n")), maxRecordBytes)
-}
-
-// mayEncloseRow reports whether a line of cell has a delimiter and a digit, as the rows between two ditto marks do.
-func (r Reader) mayEncloseRow(cell string) bool {
-	return slices.ContainsFunc(strings.Split(cell, "\n")[1:], func(line string) bool {
-		return strings.ContainsRune(line, r.csv.Comma) && strings.ContainsAny(line, "0123456789")
-	})
 }

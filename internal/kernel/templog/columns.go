@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
@@ -45,6 +47,8 @@ type column struct {
 	production
 	// These tell what the name is about: the readings' unit or zone or an adjustment, or the identity of the sensor.
 	isSetting, isIdentity, isExempt bool
+	// isConversion is set for the readings in another unit. hasOtherThanMeridiem is set once a cell is not AM or PM.
+	isConversion, hasOtherThanMeridiem bool
 	// first is the cell of the first row, and change the first other one. refused needs the highest waiver, required.
 	first, change, refused location
 	required               waiver
@@ -61,15 +65,12 @@ func (p *parser) newColumn(index int) column {
 	c := column{
 		first: p.firstRow.LocateCell(index), isCounter: true, isSetting: name.hasAny(kindAdjustment | kindZone),
 		isIdentity: name.matches(kindDevice|kindSensor, kindLabel) && !name.hasAny(kindsNumber|kindIdentifier),
-		isExempt:   p.isScored(index) || p.IgnoredColumns.Contains(index+1) || p.isWaived(waiverWholeTable),
+		isExempt:   p.isScored(index) || p.IgnoredColumns.Contains(index+1) || p.isWaived(waiverWholeTable), isConversion: p.isConversion(index),
 	}
 	if match := slices.IndexFunc(productions, func(rule production) bool { return name.matches(rule.nameHead, rule.nameModifiers) }); match >= 0 {
 		c.production = productions[match]
-	} else if (otherUnitPattern.MatchString(p.getFullName(index)) && !name.hasAny(kindAdjustment|kindFault)) || p.isConversion(index) {
+	} else if (otherUnitPattern.MatchString(p.getFullName(index)) && !name.hasAny(kindAdjustment|kindFault)) || c.isConversion {
 		c.production = quantityProduction
-	}
-	if c.nameHead == kindTime && p.hasDatesOnly { // It may be the time of day in an unknown form.
-		c.production = production{}
 	}
 	return c
 }
@@ -80,11 +81,16 @@ func (p *parser) isScored(index int) bool {
 
 func (p *parser) readExtraCells(row record, isMissing bool) {
 	for index := len(p.columns); index < len(row.Cells); index++ {
-		p.columns = append(p.columns, p.newColumn(index))
+		var c column
+		if p.budget.Spend(unitsPerColumn) == nil {
+			c = p.newColumn(index)
+		}
+		p.columns = append(p.columns, c)
 	}
 	for index, text := range row.Cells {
 		c, cell := &p.columns[index], location{Line: row.Line, Text: text}
-		if c.isUsed = c.isUsed || text != ""; c.isExempt || c.cellHead == kindsAny || (text == c.previous && !c.isCounter && c.nameHead != kindKey) {
+		c.hasOtherThanMeridiem = c.hasOtherThanMeridiem || (text != "" && !timestamp.IsMeridiem(text))
+		if c.isUsed = c.isUsed || text != ""; c.isExempt || (text == c.previous && !c.isCounter && c.nameHead != kindKey) {
 			continue
 		}
 		if c.isCounter {
@@ -94,7 +100,9 @@ func (p *parser) readExtraCells(row record, isMissing bool) {
 		}
 		required := p.checkCell(c, text)
 		if isMissing && required == waiverTemperatureColumn && text != c.first.Text && !isQuantity(text) {
-			p.faultReport = cmp.Or(p.faultReport, p.rejectCell(index, cell, required))
+			if p.faultReport == nil {
+				p.faultReport = p.rejectCell(index, cell, required)
+			}
 			continue
 		}
 		if text == "" && !isMissing {
@@ -113,7 +121,10 @@ func (p *parser) readExtraCells(row record, isMissing bool) {
 // checkCell returns the waiver that a cell needs unless its column is constant or a counter.
 func (p *parser) checkCell(c *column, text string) waiver {
 	switch {
+	case c.nameHead == kindTime && len(text) > 1 && strings.ContainsAny(text[:1], "+-") && isDigit(text[1]): // It may be an offset.
+		return waiverWholeTable
 	case text == "", c.cellHead&kindDecimal != 0 && isNumeric(text), c.nameHead != 0 && isPlaceholder(text),
+		c.nameHead == kindTime && ((isDigit(text[0]) && (isDigit(text[len(text)-1]) || isNumeric(text))) || isWeekday(text) || p.timestamps.IsTimestamp(text)),
 		c.nameHead == kindKey && text != c.previous && strings.IndexByte(text, ' ') < 0 && strings.ContainsAny(text, "0123456789"):
 		return waiverNotNeeded
 	case c.nameHead == 0 && (c.isSetting || (c.isIdentity && !strings.ContainsAny(text, ".,"))):
@@ -121,13 +132,18 @@ func (p *parser) checkCell(c *column, text string) waiver {
 	case c.nameHead == 0 && isNumeric(text):
 		return waiverTemperatureColumn
 	}
-	tokens := p.lexCell(text)
+	tokens, isLexed := p.lexCell(text)
+	if !isLexed {
+		return waiverWholeTable
+	}
 	c.isConfirmed = c.isConfirmed || (c.nameHead == kindStatus && tokens.hasAny(kindGood))
 	if tokens.hasAny(kindEquipment) && tokens.hasOnly(kindsState) && c.nameHead != 0 {
 		return waiverNotNeeded
-	} else if slices.ContainsFunc(tokens.listTexts(kindUnit), func(unit string) bool { return unit != p.unit.used }) || tokens.hasAny(kindAdjustment|kindOffset) {
+	} else if slices.ContainsFunc(tokens.listTexts(kindUnit), func(unit string) bool { return unit != p.unit.used }) || tokens.hasAny(kindAdjustment|kindOffset|kindZoneName) ||
+		(tokens.hasAny(kindZone) && (c.nameHead == kindTime || tokens.hasAny(kindTime))) || (c.nameHead == kindTime && !tokens.hasOnly(kindTime|kindLabel|kindEvent)) ||
+		(tokens.hasAny(kindTime|kindUnitLabel) && tokens.hasAny(kindsUnknown) && !tokens.hasAny(kindDate|kindMeasure)) {
 		return waiverWholeTable
-	} else if !tokens.matches(c.cellHead, c.cellModifiers) || tokens.hasAny(kindsMeasurement|kindIdentifier|kindDecimal) || (len(text) == 1 && !isDigit(text[0])) {
+	} else if !tokens.matches(c.cellHead, c.cellModifiers) || tokens.hasAny(kindsMeasurement|kindIdentifier|kindDecimal|kindUnit) || (len(text) == 1 && !isDigit(text[0])) {
 		return waiverTemperatureColumn
 	}
 	return waiverNotNeeded
@@ -141,9 +157,12 @@ func isNumeric(text string) bool {
 
 // checkColumns rejects an extra column that matches no production, and lists the others.
 func (p *parser) checkColumns() error {
+	p.readUnusedNames()
 	for index, c := range p.columns {
 		if p.isScored(index) || !c.isUsed {
 			continue
+		} else if err := cmp.Or(p.budget.Spend(unitsPerColumn), p.checkTimeColumn(index, c)); err != nil {
+			return err
 		}
 		name := location{Line: p.header.Line, Text: p.getFullName(index)}
 		if p.log.IgnoredColumns = append(p.log.IgnoredColumns, index+1); !c.isExempt && slices.Contains(p.lex(name.Text).listTexts(kindUnit), "f") {
@@ -155,7 +174,8 @@ func (p *parser) checkColumns() error {
 		case c.required == waiverNotNeeded, c.isCounter && (index == 0 || (c.count > 2 && c.required == waiverTemperatureColumn)):
 			continue
 		case c.change.Line == 0:
-			c.required = p.checkNote([]string{name.Text, c.first.Text}, c.first).required
+			p.unit.column, p.zone.column = index+1, index+1
+			c.required = p.checkNote(p.splitFields([]string{name.Text, c.first.Text}), location{Line: c.first.Line, Text: name.Text + "," + c.first.Text}).required
 		case c.nameHead == 0:
 			c.refused = c.change
 		}
@@ -164,6 +184,52 @@ func (p *parser) checkColumns() error {
 		}
 	}
 	return nil
+}
+
+// readUnusedNames reads the names above no cells, which may be notes beside the header.
+func (p *parser) readUnusedNames() {
+	for _, index := range p.listColumns(table{header: p.header}, func(index int, name string) bool {
+		return name != "" && !p.isScored(index) && (index >= len(p.columns) || !p.columns[index].isUsed) && !p.IgnoredLines.Contains(p.header.Line)
+	}) {
+		name := location{Line: p.header.Line, Text: p.getFullName(index)}
+		fields := p.splitFields([]string{name.Text})
+		if all := slices.Concat(fields...); all.hasAny(kindUnit) && !all.hasAny(kindUnitLabel|kindVerb) && !all.hasOnly(0) {
+			if !slices.Equal(all.listTexts(kindUnit), []string{"c"}) { // The name of an unused channel.
+				p.unit.addDoubt(name)
+			}
+		} else if all.hasAny(kindUnit|kindOffset) || (len(all) > 1 && all.hasAny(kindTime) && all.hasAny(kindZone|kindName)) {
+			p.unit.column, p.zone.column = index+1, index+1
+			p.checkNote(fields, name)
+		}
+	}
+}
+
+// checkTimeColumn rejects an extra column that may hold a part of the time which the scored times lack: AM or PM, or the time of day.
+func (p *parser) checkTimeColumn(index int, c column) error {
+	if p.IgnoredColumns.Contains(index + 1) {
+		return nil
+	}
+	cell, name := c.first, p.lex(p.getFullName(index))
+	if !c.hasOtherThanMeridiem && !p.hasFullClock {
+		return cell.Rejectf("in column %d may be the AM or PM of the time; set time_column=%[1]d if it is, or else ignore_columns=%[1]d", index+1)
+	}
+	parsed, isTimestamp := p.timestamps.Parse(cell.Text)
+	hasClock := timestamp.IsClock(cell.Text) || (isTimestamp && parsed.HasClock && !parsed.IsUnix && c.change.Line > 0)
+	isUnknownForm := name.hasAny(kindTime) && !isTimestamp && !isWeekday(cell.Text) && (!c.isCounter || cell.Text != "1")
+	if !p.hasVaryingClock && !c.isExempt && (hasClock || isUnknownForm) && !name.hasAny(kindQuantity|kindSummary|kindZone) && (len(p.times) > 1 || p.firstTimeOfDayMs == 0) {
+		return cell.Rejectf("in column %d may be the time of day; set ignore_columns=%[1]d if it is not, or else write it as 14:05 and set time_column=%[1]d", index+1)
+	}
+	return nil
+}
+
+// isWeekday reports whether text is the English name of a day, or its start.
+func isWeekday(text string) bool {
+	for day := time.Sunday; day <= time.Saturday; day++ {
+		if name := day.String(); len(text) >= 2 && len(text) <= len(name) && lowerASCII(text) == lowerASCII(name[:len(text)]) {
+			return true
+		}
+	}
+	return false
 }
 
 // rejectCell returns nil if the parameters waive the cell.

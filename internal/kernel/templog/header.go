@@ -15,9 +15,10 @@ var scalePattern = regexp.MustCompile(`(?i)\d[.,]\d+ ?(?:\W*[cfk]\b|deg)|(?:[*/�
 // selection holds the indexes of the scored columns. -1 means none.
 type selection struct {
 	// timeColumns has the date, and then any columns with the time of day and with AM or PM.
-	timeColumns                   []int
-	hasClockColumn, hasDatesOnly  bool
-	temperatureColumn, unitColumn int
+	timeColumns []int
+	// isClockSelected is set if time_column names the column with the time of day.
+	hasClockColumn, isClockSelected bool
+	temperatureColumn, unitColumn   int
 }
 
 // rankTemperatureName returns 2 for the name of a temperature, 1 for a name such as "Value", and otherwise 0.
@@ -82,11 +83,13 @@ func (p *parser) selectColumns() (err error) {
 	}
 	for _, index := range p.timeColumns {
 		name := location{Line: p.header.Line, Text: p.getFullName(index)}
-		if tokens := p.lex(name.Text); !p.readZoneAndFormat(name, tokens) && !tokens.hasOnly(kindTime|kindLabel|kindDevice|kindValue|kindSummary) {
+		if tokens := p.lex(name.Text); !p.readZoneAndFormat(name, tokens, true) && !tokens.hasOnly(kindsTimeName) {
 			p.zone.addDoubt(name)
 		}
 	}
-	return p.readTemperatureName(location{Line: p.header.Line, Text: p.getFullName(p.temperatureColumn)})
+	name := location{Line: p.header.Line, Text: p.getFullName(p.temperatureColumn)}
+	p.addZoneMentions(name, p.lex(name.Text))
+	return p.readTemperatureName(name)
 }
 
 // selectTimeColumns finds the date by its cell, and prefers a column that is named as a time. Unix time needs such a name.
@@ -94,9 +97,11 @@ func (p *parser) selectTimeColumns() error {
 	isClock := func(index int) bool {
 		return timestamp.IsClock(p.firstRow.GetCell(index))
 	}
+	isMeridiem := func(index int) bool { return timestamp.IsMeridiem(p.firstRow.GetCell(index)) }
 	dateParameter := p.TimeColumn
 	clocks := p.listColumns(p.table, func(index int, name string) bool { return isSelected(p.TimeColumn, index, name) && isClock(index) })
-	if len(clocks) > 0 {
+	meridiems := p.listColumns(p.table, func(index int, name string) bool { return isSelected(p.TimeColumn, index, name) && isMeridiem(index) })
+	if p.isClockSelected = len(clocks) > 0; len(clocks)+len(meridiems) > 0 {
 		dateParameter = ""
 	}
 	date, err := p.selectColumn("time_column", dateParameter, func(index int) int {
@@ -111,12 +116,13 @@ func (p *parser) selectTimeColumns() error {
 	if err != nil {
 		return err
 	}
-	parsed, isValid := p.timestamps.Parse(trimMidnight(p.firstRow.GetCell(date)))
+	parsed, isValid := p.timestamps.Parse(p.firstRow.GetCell(date))
 	if !isValid {
 		return p.firstRow.LocateCell(date).Rejectf("is not a timestamp; set time_column to a column with times such as 2026-01-31 14:05:00")
-	} else if len(clocks) == 0 && !parsed.HasClock {
+	} else if len(clocks) == 0 && !parsed.IsUnix {
 		clocks = p.listColumns(p.table, func(index int, name string) bool {
-			return isClock(index) && !p.lex(name).hasAny(kindQuantity|kindSummary)
+			return isClock(index) && !p.lex(name).hasAny(kindQuantity|kindSummary) &&
+				(parsed.GetTimeOfDayMs() == 0 || (dateParameter == "" && p.lex(name).matches(kindTime, kindLabel)))
 		})
 	}
 	if len(clocks) > 1 {
@@ -125,21 +131,17 @@ func (p *parser) selectTimeColumns() error {
 	if len(clocks) > 1 {
 		return p.firstRow.Locate().Rejectf("has a time of day in columns %d and %d; set time_column to one of them", clocks[0]+1, clocks[1]+1)
 	}
-	meridiems := p.listColumns(p.table, func(index int, name string) bool {
-		return timestamp.IsMeridiem(p.firstRow.GetCell(index)) && !p.lex(name).hasAny(kindPerson|kindLabel)
-	})
+	// Under the name of a person or a label, AM and PM may be initials or a code. checkTimeColumn rejects them if that matters.
+	clock := p.firstRow.GetCell(append(clocks, date)[0])
+	if len(meridiems) == 0 && !strings.ContainsAny(clock[strings.LastIndexByte(clock, ':')+1:], "Mm") {
+		meridiems = p.listColumns(p.table, func(index int, name string) bool {
+			return isMeridiem(index) && (p.lex(name).hasAny(kindTime) || !p.lex(name).hasAny(kindPerson|kindLabel))
+		})
+	}
 	p.timeColumns = slices.Concat([]int{date}, clocks, meridiems[:min(len(meridiems), 1)])
-	p.hasClockColumn, p.hasDatesOnly = len(clocks) == 1, len(clocks) == 0 && !parsed.HasClock
+	p.hasClockColumn = len(clocks) == 1
 	p.mayBeCounter, p.mayBeCompactDates, p.hasOnlyDottedDates = parsed.IsUnix, parsed.IsUnix, true
 	return nil
-}
-
-// trimMidnight removes the time of day that a spreadsheet adds to a date.
-func trimMidnight(date string) string {
-	for _, suffix := range [...]string{" 00:00:00", " 00:00", " 0:00", "T00:00:00"} {
-		date = strings.TrimSuffix(date, suffix)
-	}
-	return date
 }
 
 // readTemperatureName takes the unit from a name with exactly one. The default unit needs: subject* temperature qualifier*
@@ -148,12 +150,54 @@ func (p *parser) readTemperatureName(name location) error {
 	if (scalePattern.MatchString(name.Text) || tokens.hasAny(kindAdjustment)) && !p.isWaived(waiverWholeTable) {
 		return name.Rejectf("may scale the values, or give another quantity; if they are degrees, set unit and ignore_lines=%d", name.Line)
 	}
+	if slices.ContainsFunc(tokens, func(t token) bool { return t.kind&(kindUnit|kindLetter|kindBracketed) == kindUnit|kindBracketed }) { // "Temp F-12 (°C)"
+		tokens = slices.DeleteFunc(slices.Clone(tokens), func(t token) bool { return t.kind&kindJoined != 0 })
+	}
 	head := slices.IndexFunc(tokens, func(t token) bool { return t.kind&(kindTemperature|kindValue) != 0 })
-	if units := tokens.listTexts(kindUnit); len(units) == 1 {
+	units, position := tokens.listTexts(kindUnit), slices.IndexFunc(tokens, func(t token) bool { return t.kind&kindUnit != 0 })
+	switch {
+	case len(units) == 1 && p.isCertainUnit(tokens, head, position):
 		p.unit.addStatement(units[0], name)
-	} else if len(units) > 1 || head < 0 || (tokens.hasAny(kindWord) && nonASCIIPattern.MatchString(name.Text)) || strings.Contains(name.Text, "?") ||
-		!tokens[head:].hasOnly(kindTemperature|kindValue|kindSensor|kindLabel) || tokens[head+1:].hasAny(kindIdentifier) {
+	case len(units) == 1:
+		if units[0] != p.unit.defaultValue || slices.ContainsFunc(tokens, isUnitLetter) {
+			p.unit.addException(name)
+		}
+		if tokens[position].kind&kindJoined == 0 {
+			p.unit.addMention(units[0], name)
+		}
+	case len(units) > 1 || head < 0 || (tokens.hasAny(kindWord) && nonASCIIPattern.MatchString(name.Text)) || strings.Contains(name.Text, "?") ||
+		!tokens[head:].hasOnly(kindTemperature|kindValue|kindSensor|kindLabel) || tokens[head+1:].hasAny(kindIdentifier) ||
+		(head == 1 && isUnitLetter(tokens[0])) || slices.ContainsFunc(tokens, isMisspelledUnit):
 		p.unit.addDoubt(name)
+		p.addLetterMention(name, tokens)
 	}
 	return nil
+}
+
+// isCertainUnit reports whether the unit at position of the temperature column's name, whose noun is at head, can only be that
+// of the values. A letter must end the name directly after the noun, and must not continue a series such as "Temp E", "Temp F".
+func (p *parser) isCertainUnit(tokens phrase, head, position int) bool {
+	unit, between := tokens[position], tokens[min(head+1, position):position]
+	isOtherLetter := func(t token) bool { return t.kind&kindsUnknown != 0 && len(t.text) == 1 && parseUnit(t.text) != "" }
+	if unit.kind&kindJoined != 0 || (unit.kind&kindBracketed == 0 && slices.ContainsFunc(tokens[position:], isOtherLetter)) {
+		return false
+	} else if unit.kind&kindLetter == 0 || slices.ContainsFunc(tokens, func(t token) bool { return t.kind&(kindUnit|kindLetter) == kindUnit }) {
+		// The unit in "Temp (below 46 °F)" is that of its number, and the one in "Temp converted from °F" is no longer in use.
+		hasAmount := position > 0 && tokens[position-1].kind&(kindsNumber|kindMeasure) != 0 && len(tokens[position-1].text) > 1
+		isQualified := hasAmount || tokens.hasAny(kindFalse|kindReserved) || (head >= 0 && between.hasAny(kindWord|kindVerb))
+		return unit.kind&kindBracketed != 0 || unit.text == p.unit.defaultValue || !isQualified
+	} else if position > 0 && (head < 0 || position < head || (head > 0 && len(tokens[head].text) == 1)) {
+		return false
+	}
+	isQualifier := func(t token) bool {
+		return t.kind&(kindStatistic|kindValue|kindUnit) != 0 || (t.kind&kindTemperature != 0 && len(t.text) > 1)
+	}
+	if slices.ContainsFunc(slices.Concat(between, tokens[position+1:]), func(t token) bool { return !isQualifier(t) }) {
+		return false
+	}
+	return len(p.listColumns(p.table, func(index int, _ string) bool {
+		other := p.lex(p.getFullName(index))
+		return len(other) == len(tokens) && slices.Equal(other[:position], tokens[:position]) && len(other[position].text) == 1 &&
+			other[position].kind&(kindUnit|kindsNumber) == 0
+	})) == 0
 }

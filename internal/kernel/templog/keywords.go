@@ -28,6 +28,10 @@ const (
 	kindAdjustment
 	kindFault
 	kindReserved
+	// These divide the words of kindZone, kindSummary and kindLabel further.
+	kindZoneName
+	kindStatistic // Lies within the range of the readings.
+	kindCount     // A count or a spread, which is no temperature.
 	// A word that is no keyword is a name if it starts with a capital.
 	kindName
 	kindWord
@@ -38,7 +42,10 @@ const (
 	kindIdentifier
 	kindMeasure // A time of day, a range, a telephone number, or a number with a unit that is no temperature's.
 	kindInteger
-	kindDecimal // A number with a sign, a fraction or a degree sign.
+	kindDecimal   // A number with a sign, a fraction or a degree sign.
+	kindLetter    // A unit that may be a part of a name, as one without a degree sign may.
+	kindJoined    // A letter that punctuation joins to what follows, as in F-12.
+	kindBracketed // A unit that brackets enclose by itself.
 
 	kindsUnknown = kindName | kindWord
 	kindsNumber  = kindInteger | kindDecimal
@@ -53,7 +60,11 @@ var keywords = indexKeywords(map[kind]string{
 		actual measured recorded created updated received shown information info smp ts rn yes true enabled applied iso yyyy yy mm dd hh ss jjjj tt aaaa pm degree`,
 	kindTime: `time date day weekday timestamp datetime ts stamp epoch unix hour minute elapsed zeit* uhrzeit datum tid tidspunkt tidpunkt dato klokke*
 		heure horodatage fecha hora ora tijd* czas godzina`,
-	kindZone:        `zone timezone tz local dst daylight cet cest eet bst est edt cst cdt mst pst pdt aest zeitzone sommerzeit tidssone tidszon tijdzone zona fuso fuseau`,
+	kindZone:     `zone timezone tz local dst daylight cet cest eet bst est edt cst cdt mst pst pdt aest zeitzone sommerzeit tidssone tidszon tijdzone zona fuso fuseau`,
+	kindZoneName: `cet cest eet bst est edt cst cdt mst pst pdt aest`,
+	kindStatistic: `min max minimum maximum maks mínimo máximo highest lowest average avg mean median mittelwert höchstwert tiefstwert moyenne promedio media
+		gjennomsnitt snitt gemiddelde mkt`,
+	kindCount:       `std stdev total count sum number duration accuracy resolution hysteresis`,
 	kindTemperature: `temp temperat* températ* tmp t thermocouple`,
 	kindValue:       `value reading measurement wert werte messwert valeur valor verdi`,
 	kindUnitLabel:   `unit einheit enhet unité unidad eenheid`,

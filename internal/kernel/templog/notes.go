@@ -7,13 +7,15 @@ import (
 	"strings"
 )
 
-// maxTextBytes bounds the distinct notes, and the distinct cells of words, whose lexing costs more than their charge.
-const maxTextBytes = 64 << 10
+// maxCellBytes bounds the distinct cells of words, so that a column of identifiers leaves the budget to the notes.
+const maxCellBytes = 64 << 10
 
 var (
 	// labelEndPattern matches the end of a label within a cell, as in "Model: TL-30".
 	labelEndPattern = regexp.MustCompile(`(\D):|[:?] `)
-	factorPattern   = regexp.MustCompile(`(?i)gain|scal|fa[ck]tor|multiplier|slope|divisor`)
+	// timeCommaPattern matches a comma before or after a time, which is a delimiter and no decimal comma.
+	timeCommaPattern = regexp.MustCompile(`(\d:\d\d|\d[-/.]\d+[-/.]\d+|\d{5}),|,(\d+:\d\d|\d+[-/.]\d+[-/.]\d|\d{5})`)
+	factorPattern    = regexp.MustCompile(`(?i)gain|scal|fa[ck]tor|multiplier|slope|divisor`)
 )
 
 // verdict is the result for a note. isStatement is set if it gives the unit or the zone, and so is not ignored.
@@ -22,36 +24,40 @@ type verdict struct {
 	required                waiver
 	cause                   string
 	isStatement, isFreeText bool
+	// isBelowHeader is set if the note first appears directly below the header, and so belongs to it.
+	isBelowHeader bool
 }
 
 type noteState struct {
-	verdicts             map[string]verdict
-	phrases              map[string]phrase
-	noteBytes, cellBytes int
+	verdicts  map[string]verdict
+	phrases   map[string]phrase
+	cellBytes int
 	// labelCounts counts the notes of each label that have a number in the temperature column.
-	labelCounts map[string]int
-	// quotedReadings are the temperatures that notes give together with a date.
-	quotedReadings []location
+	labelCounts  map[string]int
+	quotedValues []quotedValue
 }
 
 // lex is splitTokens with a cache, since the search for the table tries each name many times.
 func (p *parser) lex(text string) phrase {
 	tokens, isCached := p.phrases[text]
 	if !isCached {
-		tokens = splitTokens(text)
+		tokens = splitTokens(text, p.budget)
 		p.phrases[text] = tokens
+	}
+	if p.budget.Spend(unitsPerToken*int64(len(tokens))) != nil {
+		return nil
 	}
 	return tokens
 }
 
-// lexCell returns no tokens beyond maxTextBytes, so that the cell matches no production.
-func (p *parser) lexCell(text string) phrase {
+// lexCell reports false beyond maxCellBytes.
+func (p *parser) lexCell(text string) (phrase, bool) {
 	if _, isCached := p.phrases[text]; !isCached {
-		if p.cellBytes += len(text); p.cellBytes > maxTextBytes {
-			return nil
+		if p.cellBytes += len(text); p.cellBytes > maxCellBytes {
+			return nil, false
 		}
 	}
-	return p.lex(text)
+	return p.lex(text), true
 }
 
 // readNote checks a record that is no row and no header.
@@ -59,23 +65,25 @@ func (p *parser) readNote(note record) error {
 	source := note.Locate()
 	result, isCached := p.verdicts[source.Text]
 	if !isCached {
-		result = verdict{required: waiverByNumber, cause: "exceeds the limit of distinct text outside the table"}
-		if p.noteBytes += len(source.Text); p.noteBytes <= maxTextBytes {
-			result = p.checkNote(note.Cells, source)
-		}
+		result = p.readDistinctNote(note, source)
 		p.verdicts[source.Text] = result
 	}
+	cell, isInTable := note.GetCell(p.temperatureColumn), note.Line > cmp.Or(p.header.Line, p.firstRow.Line)
 	// A number in the temperature column is a summary only below all rows, and under a label that is not repeated.
-	if label := note.GetCell(p.timeColumns[0]); note.Line > cmp.Or(p.header.Line, p.firstRow.Line) && isQuantity(note.GetCell(p.temperatureColumn)) {
-		p.strayReading = cmp.Or(p.strayReading, source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set ignore_lines=%d", note.Line))
-		if p.labelCounts[note.Cells[0]]++; p.labelCounts[note.Cells[0]] > 2 || (label != "" && isDigit(label[0])) || p.lex(note.Cells[0]+label).hasOnly(0) && result.required > waiverNotNeeded {
+	if label := note.GetCell(p.timeColumns[0]); isInTable && isQuantity(cell) {
+		if p.strayReading == nil {
+			p.strayReading = source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set ignore_lines=%d", note.Line)
+		}
+		if p.labelCounts[note.Cells[0]]++; p.labelCounts[note.Cells[0]] > 2 || (label != "" && isDigit(label[0])) || (result.required > waiverNotNeeded && p.lex(note.Cells[0]).hasOnly(0) && p.lex(label).hasOnly(0)) {
 			return p.strayReading
 		} else if result.required == waiverTemperatureColumn {
 			result.required = waiverWholeTable
 		}
+	} else if isInTable && p.otherHeader == nil && !isPlaceholder(cell) && len(note.TrimCells()) > 1 && !result.isBelowHeader {
+		p.otherHeader = source.Rejectf("may be a header with other columns, another unit or another zone; split the log there, or set ignore_lines=%d if it changes none", note.Line)
 	}
-	if result.isFreeText && note.Line > p.firstRow.Line && p.TemperatureColumn == "" {
-		p.strayReading = cmp.Or(p.strayReading, source.Rejectf("is an unknown event; if it does not affect the readings, set ignore_lines=%d%s", note.Line, p.formatAlternative(waiverTemperatureColumn)))
+	if result.isFreeText && note.Line > p.firstRow.Line && p.TemperatureColumn == "" && p.strayReading == nil {
+		p.strayReading = source.Rejectf("is an unknown event; if it does not affect the readings, set ignore_lines=%d%s", note.Line, p.formatAlternative(waiverTemperatureColumn))
 	}
 	if !p.isWaived(result.required) {
 		return source.Rejectf("%s; if it does not affect the readings, set ignore_lines=%d%s", result.cause, note.Line, p.formatAlternative(result.required))
@@ -85,38 +93,80 @@ func (p *parser) readNote(note record) error {
 	return nil
 }
 
-// checkNote applies the productions of a note, whose fields are a label and its values.
-func (p *parser) checkNote(cells []string, source location) verdict {
-	var fields []phrase
+// readDistinctNote checks the first occurrence of a note. Between the rows, no statement and no parameter settles its doubts.
+func (p *parser) readDistinctNote(note record, source location) verdict {
+	fields, unitDoubtCount, zoneDoubtCount := p.splitFields(note.Cells), p.unit.doubtCount, p.zone.doubtCount
+	result := p.checkNote(fields, location{Line: note.Line, Text: strings.Join(note.Cells, ",")})
+	result.isBelowHeader = result.isStatement && note.Line > p.header.Line && note.Line < p.firstRow.Line
+	if result.required != waiverByNumber && p.budget.Err() == nil {
+		p.collectQuotedValues(note, fields)
+	}
+	if all := slices.Concat(fields...); note.Line > p.firstRow.Line && !result.isStatement {
+		p.unit.rejectChange(source, p.unit.doubtCount > unitDoubtCount || (all.hasAny(kindUnitLabel) && all.hasAny(kindsUnknown)))
+		p.zone.rejectChange(source, p.zone.doubtCount > zoneDoubtCount)
+	}
+	return result
+}
+
+// splitFields returns the label and the values of a note, whatever its delimiter.
+func (p *parser) splitFields(cells []string) (fields []phrase) {
 	for _, cell := range cells {
+		if cell == "" || p.budget.Spend(unitsPerDistinctNote+unitsPerNoteByte*int64(len(cell))) != nil {
+			continue
+		}
+		for range 2 { // The commas around one time overlap.
+			cell = timeCommaPattern.ReplaceAllString(cell, "$1;$2")
+		}
 		for _, text := range strings.FieldsFunc(labelEndPattern.ReplaceAllString(cell, "$1;"), func(r rune) bool { return strings.ContainsRune(";|\t=", r) }) {
 			if tokens := p.lex(strings.TrimSpace(text)); len(tokens) > 0 {
 				fields = append(fields, tokens)
 			}
 		}
 	}
-	if len(fields) == 0 {
+	return fields
+}
+
+// checkNote applies the productions of a note, whose fields are a label and its values.
+func (p *parser) checkNote(fields []phrase, text location) verdict {
+	const maxTokenCount = 200 // Some productions compare each token with all others.
+	all := slices.Concat(fields...)
+	if len(all) > maxTokenCount {
+		return verdict{required: waiverByNumber, cause: "is too long for a note"}
+	} else if len(all) == 0 || p.budget.Spend(unitsPerTokenPair*int64(len(all))*int64(len(all))) != nil {
 		return verdict{}
 	}
-	all, label, text := slices.Concat(fields...), fields[0], location{Line: source.Line, Text: strings.Join(cells, ",")}
-	if p.readUnit(text, all) || (p.readZoneAndFormat(text, all) && all.hasOnly(kindZone|kindTime|kindVerb|kindAdjustment|kindDevice)) {
+	label := fields[0]
+	if statesUnit, statesZone := p.readUnit(text, fields, all), p.readZoneAndFormat(text, all, false); statesUnit || statesZone {
 		return verdict{isStatement: true}
 	} else if label.matches(kindZone|kindOffset, kindTime|kindVerb|kindAdjustment|kindSummary|kindsUnknown) && !all.hasAny(kindDate) {
 		return verdict{}
 	} else if isAdjustment(text.Text, all, fields[len(fields)-1]) {
 		return verdict{required: waiverByNumber, cause: "may be an adjustment that the readings lack"}
 	}
-	if isForeign := nonASCIIPattern.MatchString(strings.Join(label.listTexts(kindsUnknown), "")); len(fields) > 1 && (isForeign || label.hasAny(kindTemperature|kindValue)) &&
-		label.hasOnly(kindsUnknown|kindTemperature|kindValue) && !all.hasAny(kindsNumber|kindIdentifier|kindDate|kindMeasure) {
-		p.unit.addDoubt(text) // It may give either in an unknown language.
+	if isInUnknownLanguage(fields, all) {
+		p.unit.addDoubt(text)
 		p.zone.addDoubt(text)
 	}
-	result := p.checkNumbers(fields, all.hasAny(kindDate), source.Line)
+	result := checkNumbers(fields)
 	if result.required == waiverNotNeeded && !isDescription(all, label, all[len(label):]) {
 		return verdict{required: waiverTemperatureColumn, cause: "is not a title, a description or a summary, and may report a fault"}
 	}
 	result.isFreeText = all.hasAny(kindsUnknown) && !all.hasAny(kindLabel|kindEvent|kindEquipment)
 	return result
+}
+
+// isInUnknownLanguage reports whether a note may give the unit or the zone in words that the grammar lacks. Unlike a name,
+// such a text has words in lowercase or in other letters.
+func isInUnknownLanguage(fields []phrase, all phrase) bool {
+	const minSentenceWords = 3
+	label := fields[0]
+	if all.hasAny(kindsNumber | kindIdentifier | kindDate | kindMeasure) {
+		return false
+	} else if len(all) >= minSentenceWords && label.hasAny(kindWord) && !label.hasAny(^kindsUnknown) {
+		return true
+	}
+	isForeign := nonASCIIPattern.MatchString(strings.Join(label.listTexts(kindsUnknown), ""))
+	return len(fields) > 1 && (isForeign || label.hasAny(kindTemperature|kindValue)) && label.hasOnly(kindsUnknown|kindTemperature|kindValue)
 }
 
 // isAdjustment reports whether a note gives an offset or a factor that is neither neutral nor applied.
@@ -135,31 +185,37 @@ func isAdjustment(text string, all, value phrase) bool {
 }
 
 // checkNumbers requires a label for each number. A count needs one keyword in it, and any other number nothing but keywords.
-func (p *parser) checkNumbers(fields []phrase, hasDate bool, line int) verdict {
+func checkNumbers(fields []phrase) verdict {
 	const explaining = kindLabel | kindSummary | kindQuantity
 	var label phrase
 	for index, field := range fields {
-		isName := index == 1 && label.matches(kindLabel, kindDevice|kindSensor) && field.hasAny(kindsUnknown|kindLabel)
 		for position, t := range field {
-			if t.kind&(kindFiller|kindSummary|kindQuantity) != kindFiller && t.kind&kindsNumber == 0 {
+			if isLabelToken(t) {
 				label = field[:position+1]
 			}
-			hasDate = hasDate || (t.kind&kindMeasure != 0 && strings.Count(t.text, ":") == 1) // A time of day dates what follows it.
-			isCount := t.kind&kindInteger != 0 && !field[position:].hasAny(kindUnit)
-			isVersion := position > 0 && field[position-1].kind == kindName && label.hasAny(kindLabel) && isDigit(t.text[0]) && !field.hasAny(kindUnit)
-			switch {
-			case t.kind&kindsNumber == 0 || isName || isVersion:
-			case hasDate && !isCount && label.matches(kindSummary, ^kindsUnknown):
-				p.quotedReadings = append(p.quotedReadings, location{Line: line, Text: t.text + strings.Join(field[position:].listTexts(kindUnit), "")})
-			case hasDate && (!isCount || len(label) == 0):
-				return verdict{required: waiverByNumber, cause: "may be a reading outside the table"}
+			if t.kind&kindsNumber == 0 || isNameOrVersion(fields, index, position, label) {
+				continue
+			}
+			switch isCount := t.kind&kindInteger != 0 && !field[position:].hasAny(kindUnit); {
 			case isCount && position > 0 && (index > 0 || len(field) > 3), isCount && (field.hasAny(explaining|kindValue) || label.hasAny(explaining|kindFault|kindValue) || label.matches(kindDevice|kindSensor, kindTemperature) || (position > 0 && label.hasAny(kindDevice))):
 			case !label.matches(explaining|kindAdjustment, ^kindsUnknown):
-				return verdict{required: waiverTemperatureColumn, cause: "has a number that no known label explains"}
+				return verdict{required: waiverTemperatureColumn, cause: "has a number that no known label explains, and may be a reading outside the table"}
 			}
 		}
 	}
 	return verdict{}
+}
+
+// isLabelToken reports whether t can end the label of a number.
+func isLabelToken(t token) bool {
+	return t.kind&(kindFiller|kindSummary|kindQuantity) != kindFiller && t.kind&kindsNumber == 0
+}
+
+// isNameOrVersion reports whether the number at position of a field is one as in "Name,Freezer -20" or "Exported by LogView 3.2".
+func isNameOrVersion(fields []phrase, index, position int, label phrase) bool {
+	field := fields[index]
+	return (index == 1 && fields[0].matches(kindLabel, kindDevice|kindSensor) && field.hasAny(kindsUnknown|kindLabel)) ||
+		(position > 0 && field[position-1].kind == kindName && label.hasAny(kindLabel) && isDigit(field[position].text[0]) && !field.hasAny(kindUnit))
 }
 
 // isDescription reports whether the words of a note match a production that cannot qualify the readings.
@@ -184,16 +240,4 @@ func isDescription(all, label, value phrase) bool {
 	default: // A title in other letters is a name, or has a keyword.
 		return !nonASCIIPattern.MatchString(strings.Join(all.listTexts(kindWord), "")) || all.hasAny(kindLabel|kindTemperature)
 	}
-}
-
-// checkQuotedReadings rejects a note whose dated temperature lies outside those of the table, which then lacks rows.
-func (p *parser) checkQuotedReadings() error {
-	const tolerance = 10
-	for _, quoted := range p.quotedReadings {
-		value, unit, _ := parseQuantity(quoted.Text)
-		if temperature := convertToCelsius(value, cmp.Or(unit, p.unit.used)); temperature < p.lowest-tolerance || temperature > p.highest+tolerance {
-			return quoted.Rejectf("may be a reading that the table lacks; if it is none, set ignore_lines=%d", quoted.Line)
-		}
-	}
-	return nil
 }

@@ -77,6 +77,12 @@ func (p *parser) formatAlternative(required waiver) string {
 	return fmt.Sprintf(", or set temperature_column=%d to declare all its readings valid", p.temperatureColumn+1)
 }
 
+// Work units of text, besides those of the lexer.
+const (
+	unitsPerToken, unitsPerTokenPair, unitsPerName, unitsPerColumn = 40, 10, 40, 1000
+	unitsPerNoteLine, unitsPerDistinctNote, unitsPerNoteByte       = 200, 5000, 600
+)
+
 type location = work.Location
 type record = csvrecord.Record
 
@@ -88,6 +94,9 @@ type parser struct {
 	rowState
 	timeState
 	noteState
+	// budget counts the work on text, which the charge for the file's bytes and rows does not cover. line is the one in progress.
+	budget                *work.Budget
+	line                  int
 	log                   Log
 	unit, zone, dateOrder setting
 }
@@ -96,38 +105,51 @@ type parser struct {
 var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Parse reads a log in UTF-8, or in UTF-16 with a byte-order mark. Other bytes, as in Windows-1252, count as
-// unknown letters. Errors are rejections or the error of ctx.
-func Parse(ctx context.Context, input []byte, options Options) (Log, error) {
+// unknown letters. Errors are rejections or the error of ctx, which must be that of budget.
+func Parse(ctx context.Context, budget *work.Budget, input []byte, options Options) (Log, error) {
 	buffer := textBuffers.Get().(*[]byte)
 	defer textBuffers.Put(buffer)
-	text, err := csvrecord.DecodeText(*buffer, input)
+	text, err := csvrecord.DecodeText(ctx, *buffer, input)
 	if *buffer = text; err != nil {
 		return Log{}, err
 	}
 	p := parser{
-		Options: options, noteState: noteState{verdicts: map[string]verdict{}, phrases: map[string]phrase{}, labelCounts: map[string]int{}},
+		Options: options, budget: budget, noteState: noteState{verdicts: map[string]verdict{}, phrases: map[string]phrase{}, labelCounts: map[string]int{}},
 		unit:      setting{name: "unit", parameter: options.Unit, defaultValue: "c"},
 		zone:      setting{name: "time_zone", parameter: options.TimeZone, defaultValue: "UTC"},
 		dateOrder: setting{name: "date_order", parameter: options.DateOrder},
 	}
-	if err := p.findTable(text); err != nil {
-		return Log{}, err
+	// After an error of the budget, text has no tokens, and any other result is void.
+	switch err = p.readLog(ctx, text); {
+	case ctx.Err() != nil:
+		return Log{}, ctx.Err()
+	case budget.Err() != nil:
+		return Log{}, work.Rejectf(work.CodeInputTooLarge, "line %d: the notes, names and remarks up to here exceed the limit of text; "+
+			"set ignore_lines or ignore_columns to those that do not affect the readings", max(p.line, 1))
+	default:
+		return p.log, err
+	}
+}
+
+func (p *parser) readLog(ctx context.Context, text []byte) error {
+	if err := p.findTable(ctx, text); err != nil {
+		return err
 	} else if err := p.readRecords(ctx, text); err != nil {
-		return Log{}, err
+		return err
 	} else if len(p.log.Readings) == 0 {
-		return Log{}, work.Rejectf(work.CodeInvalidInput, "line %d: no row from here on has a temperature", p.firstRow.Line)
+		return work.Rejectf(work.CodeInvalidInput, "line %d: no row from here on has a temperature", p.firstRow.Line)
 	}
 	for _, index := range p.timeColumns {
 		p.log.TimeColumns = append(p.log.TimeColumns, index+1)
 	}
 	p.log.TemperatureColumn, p.log.TemperatureName = p.temperatureColumn+1, p.header.GetCell(p.temperatureColumn)
 	// A constant column can state the unit or the zone.
-	err = cmp.Or(p.checkDecimalCommas(), p.checkColumns(), p.unit.check(), p.zone.check(), p.dateOrder.check(), p.resolveTimes(), p.checkQuotedReadings())
+	err := cmp.Or(p.checkDecimalCommas(), p.checkColumns(), p.checkRanges(), p.unit.check(), p.zone.check(), p.dateOrder.check(), p.resolveTimes(), p.checkQuotedValues())
 	for _, applied := range []*setting{&p.unit, &p.zone} {
 		if applied.isAssumed() {
 			p.log.Assumed = append(p.log.Assumed, applied.name)
 		}
 	}
 	p.log.Unit, p.log.TimeZone = p.unit.used, p.zone.used
-	return p.log, err
+	return err
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/csvrecord"
 	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
-	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 )
 
 // rowState is what the parser knows about the rows so far.
@@ -20,24 +19,26 @@ type rowState struct {
 	lowest, highest Temperature
 	// strayReading is the rejection for a line that is a footer only if no row follows it.
 	strayReading error
+	// otherHeader is the rejection for a line that may name the columns of the rows below it.
+	otherHeader error
 	// faultReport is the rejection for a cell beside a missing reading, unless the next reading is within the limits.
 	faultReport error
 	// firstSplitRow is the first row that may be a decimal number which the delimiter split.
-	firstSplitRow                    location
-	hasUnsplitRow, hasIrregularWidth bool
+	firstSplitRow                                  location
+	hasUnsplitRow, hasIrregularWidth, hasNoteAbove bool
 }
 
 func (p *parser) readRecords(ctx context.Context, text []byte) error {
-	const bytesPerYield, minRowBytes = 32 << 10, len("1772323200,4\n")
+	const minRowBytes = len("1772323200,4\n")
 	maxRowCount := min(bytes.Count(text, []byte("\n")), len(text)/minRowBytes) + 1
 	p.log.Readings, p.times = make([]Reading, 0, maxRowCount), make([][timestamp.OrderCount]int64, 0, maxRowCount)
 	p.lowest, p.highest = maxTemperature, -maxTemperature
-	for reader, yieldOffset := csvrecord.NewReader(text, p.delimiter), 0; ; {
+	for reader := csvrecord.NewReader(ctx, text, p.delimiter); p.budget.Err() == nil; {
 		current, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err == nil && reader.GetOffset() >= yieldOffset {
-			yieldOffset, err = reader.GetOffset()+bytesPerYield, work.Yield(ctx)
+		} else if err == nil {
+			p.line, err = current.Line, p.checkEnclosedRows(reader.MultilineCells, p.delimiter)
 		}
 		if err == nil {
 			err = p.readRecord(current)
@@ -46,6 +47,25 @@ func (p *parser) readRecords(ctx context.Context, text []byte) error {
 			return err
 		}
 	}
+	return p.budget.Err()
+}
+
+// checkEnclosedRows rejects a cell that has a line with a delimiter and a time, as the rows between two ditto marks do.
+func (p *parser) checkEnclosedRows(cells []location, delimiter rune) error {
+	for _, cell := range cells {
+		for index, line := range strings.Split(cell.Text, "\n") {
+			fields := strings.Split(line, string(delimiter))
+			if p.budget.Spend(unitsPerNoteLine*int64(len(fields))) == nil && len(fields) > 1 && !p.IgnoredLines.Contains(cell.Line+index) &&
+				slices.ContainsFunc(fields, func(field string) bool {
+					field = strings.Trim(field, "\" ")
+					return p.timestamps.IsTimestamp(field) || timestamp.IsClock(field)
+				}) {
+				return location{Line: cell.Line, Text: strings.TrimSpace(cell.Text)}.Rejectf(
+					"is quoted across lines and may enclose rows; remove stray quotation marks, or set ignore_lines=%d if that line is no row", cell.Line+index)
+			}
+		}
+	}
+	return nil
 }
 
 func (p *parser) readRecord(current record) error {
@@ -53,26 +73,38 @@ func (p *parser) readRecord(current record) error {
 		p.log.IgnoredLines = append(p.log.IgnoredLines, current.Line)
 		return nil
 	}
-	timeCell := current.LocateCell(p.timeColumns[0])
-	if p.hasClockColumn {
-		timeCell.Text = trimMidnight(timeCell.Text)
-	}
-	for _, index := range p.timeColumns[1:] {
-		timeCell.Text += " " + current.GetCell(index)
-	}
 	// Under row numbers, a label starts a note such as "Exported,2026-03-20 10:15".
 	isNote := current.Line < p.firstRow.Line || (current.GetCell(p.temperatureColumn) == "" && isInteger(p.firstRow.Cells[0]) && !isInteger(current.Cells[0]))
-	if parsed, isValid := p.timestamps.Parse(timeCell.Text); isValid && !isNote {
-		return cmp.Or(p.strayReading, p.readRow(current, parsed, timeCell))
+	if !isNote {
+		var parsed timestamp.Timestamp
+		if timeCell, isValid, err := p.parseTime(current, &parsed); err != nil {
+			return err
+		} else if isValid && p.hasNoteAbove {
+			return cmp.Or(p.strayReading, p.otherHeader, p.zone.change, p.unit.change, p.readRow(current, &parsed, timeCell))
+		} else if isValid {
+			return p.readRow(current, &parsed, timeCell)
+		}
 	}
-	isRepeated := func(other record) bool { return slices.Equal(other.Cells, current.TrimCells()) }
-	if isRepeated(p.header) || slices.ContainsFunc(p.unitRows, isRepeated) {
+	if err := p.budget.Spend(unitsPerNoteLine + unitsPerName*int64(len(current.Cells))); err != nil {
+		return err
+	}
+	// A file that was appended to another one keeps its byte-order mark.
+	isRepeated := func(other record) bool {
+		return slices.EqualFunc(other.Cells, current.TrimCells(), func(a, b string) bool {
+			return a == b || lowerASCII(a) == lowerASCII(strings.Trim(b, "\ufeff\""))
+		})
+	}
+	if isRepeated(p.header) {
+		p.otherHeader = nil
+		return nil
+	} else if slices.ContainsFunc(p.unitRows, isRepeated) {
 		return nil
 	}
+	p.hasNoteAbove = true
 	return p.readNote(current)
 }
 
-func (p *parser) readRow(row record, parsed timestamp.Timestamp, timeCell location) error {
+func (p *parser) readRow(row record, parsed *timestamp.Timestamp, timeCell location) error {
 	cell := row.LocateCell(p.temperatureColumn)
 	if p.temperatureColumn >= len(row.Cells) {
 		return row.Locate().Rejectf("ends before the temperature column; set ignore_lines=%d if it is no reading", row.Line)
@@ -93,7 +125,7 @@ func (p *parser) readRow(row record, parsed timestamp.Timestamp, timeCell locati
 	if isMissing || (isNumber && reading.Temperature < -maxTemperature) {
 		p.log.MissingCount++
 		p.readExtraCells(row, true)
-		return nil
+		return p.checkConversion(row)
 	} else if !isNumber || reading.Temperature > maxTemperature {
 		return cell.Rejectf("is not a temperature from -200 to 200 degrees Celsius; list it in missing_values if it stands for no reading, or set unit")
 	} else if p.faultReport != nil && (reading.Temperature < p.Minimum || reading.Temperature > p.Maximum) {
@@ -103,7 +135,27 @@ func (p *parser) readRow(row record, parsed timestamp.Timestamp, timeCell locati
 	p.addTime(parsed, timeCell)
 	p.lowest, p.highest = min(p.lowest, reading.Temperature), max(p.highest, reading.Temperature)
 	p.readExtraCells(row, false)
-	return p.checkWidth(row)
+	if err := p.checkWidth(row); err != nil || len(row.Cells) <= len(p.firstRow.Cells) {
+		return err
+	}
+	return p.checkAddedCell(row)
+}
+
+// checkConversion rejects a row that has its reading only in the column with another unit.
+func (p *parser) checkConversion(row record) error {
+	index := p.temperatureColumn + 1
+	if index >= len(row.Cells) || !p.columns[index].isConversion || p.columns[index].isExempt || isQuantity(row.GetCell(p.temperatureColumn)) || !isQuantity(row.Cells[index]) {
+		return nil
+	}
+	return row.LocateCell(index).Rejectf("may be the reading that column %d lacks; if it is none, set ignore_columns=%d", index, index+1)
+}
+
+// checkAddedCell rejects a row that ends with a number beyond both the header and the first row.
+func (p *parser) checkAddedCell(row record) error {
+	if cells := row.TrimCells(); len(cells) > max(len(p.header.Cells), len(p.firstRow.Cells)) && isQuantity(cells[len(cells)-1]) && !p.IgnoredColumns.Contains(len(cells)) {
+		return row.Locate().Rejectf("has more cells than the first row, so its values may be shifted; if they are not, set ignore_columns=%d", len(cells))
+	}
+	return nil
 }
 
 // checkWidth looks for the two causes of shifted cells: an omitted cell, and an unquoted decimal comma.

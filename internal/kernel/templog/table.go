@@ -3,6 +3,7 @@ package templog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -33,10 +34,10 @@ type table struct {
 }
 
 // findTable sets p.table. Among the delimiters, it prefers one that gives a named header, and then the most columns.
-func (p *parser) findTable(text []byte) (firstError error) {
-	for _, delimiter := range Delimiters {
-		if !p.hasNamedHeader && bytes.ContainsRune(text[:min(len(text), maxPreambleBytes)], delimiter) {
-			found, err := p.matchTable(text, delimiter)
+func (p *parser) findTable(ctx context.Context, text []byte) (firstError error) {
+	for _, delimiter := range p.listDelimiters(ctx, text) {
+		if !p.hasNamedHeader {
+			found, err := p.matchTable(ctx, text, delimiter)
 			if firstError = cmp.Or(firstError, err); found.hasNamedHeader || len(found.firstRow.Cells) > len(p.firstRow.Cells) {
 				p.table = found
 			}
@@ -54,17 +55,40 @@ func (p *parser) findTable(text []byte) (firstError error) {
 	return p.selectColumns()
 }
 
+// listDelimiters returns those that make a timestamp a cell, so that no rows are lexed as names. If none does, it returns all that occur.
+func (p *parser) listDelimiters(ctx context.Context, text []byte) []rune {
+	present := slices.DeleteFunc([]rune(Delimiters), func(delimiter rune) bool {
+		return !bytes.ContainsRune(text[:min(len(text), maxPreambleBytes)], delimiter)
+	})
+	matching := slices.DeleteFunc(slices.Clone(present), func(delimiter rune) bool {
+		for reader := csvrecord.NewReader(ctx, text, delimiter); reader.GetOffset() < maxPreambleBytes; {
+			if current, err := reader.ReadRecord(); err != nil || current.Line > maxPreambleLines {
+				break
+			} else if len(current.Cells) > 1 && slices.ContainsFunc(current.Cells, p.timestamps.IsTimestamp) {
+				return false
+			}
+		}
+		return true
+	})
+	if len(matching) == 0 {
+		return present
+	}
+	return matching
+}
+
 // matchTable applies the production: note* header unitRow* row. Without a header that names a time and a temperature,
 // the table starts at the first two adjacent rows, below the last record of names.
-func (p *parser) matchTable(text []byte, delimiter rune) (found table, err error) {
+func (p *parser) matchTable(ctx context.Context, text []byte, delimiter rune) (found table, err error) {
 	named, positional, isSettled := table{}, table{delimiter: delimiter}, false
 	var belowHeader record
-	for reader := csvrecord.NewReader(text, delimiter); reader.GetOffset() < maxPreambleBytes; {
+	for reader := csvrecord.NewReader(ctx, text, delimiter); reader.GetOffset() < maxPreambleBytes; {
 		current, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) || current.Line > maxPreambleLines {
 			break
-		} else if err != nil {
+		} else if err = cmp.Or(err, p.checkEnclosedRows(reader.MultilineCells, delimiter)); err != nil {
 			return found, err
+		} else if p.line = current.Line; p.budget.Spend(unitsPerName*int64(len(current.Cells)+len(belowHeader.Cells))) != nil {
+			return found, p.budget.Err()
 		}
 		if current.Cells = slices.Clone(current.Cells); named.header.Line >= belowHeader.Line || p.isUnitRow(belowHeader) {
 			belowHeader = current
@@ -126,14 +150,20 @@ func isSelected(parameter string, index int, name string) bool {
 // listColumns returns the indexes of the columns of t for which isMatch holds, except those of ignore_columns.
 func (p *parser) listColumns(t table, isMatch func(index int, name string) bool) (indexes []int) {
 	for index := range max(len(t.header.Cells), len(t.firstRow.Cells)) {
-		if !p.IgnoredColumns.Contains(index+1) && isMatch(index, truncateName(t.header.GetCell(index))) {
+		if p.budget.Spend(unitsPerName) == nil && !p.IgnoredColumns.Contains(index+1) && isMatch(index, truncateName(t.header.GetCell(index))) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-func truncateName(name string) string { return name[:min(len(name), maxNameBytes)] }
+// truncateName marks the cut with the sign of a lost character, since the rest may give a unit.
+func truncateName(name string) string {
+	if len(name) > maxNameBytes {
+		return name[:maxNameBytes] + "?"
+	}
+	return name
+}
 
 // getFullName returns the name of a column, followed by its cells in the rows of units.
 func (t *table) getFullName(index int) string {

@@ -128,6 +128,8 @@ func isQuantity(text string) bool {
 
 func isDigit(character byte) bool { return character-'0' <= 9 }
 
+func isLetter(character byte) bool { return (character|0x20)-'a' <= 'z'-'a' }
+
 func isInteger(text string) bool {
 	return text != "" && len(text) <= maxValueBytes && strings.TrimLeft(text, "0123456789") == ""
 }

@@ -2,6 +2,7 @@ package templog
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/timestamp"
 )
@@ -16,13 +17,73 @@ type timeState struct {
 	offsetZone                                          string
 	offsetMs                                            int64
 	mayBeCounter, mayBeCompactDates, hasOnlyDottedDates bool
+	// These tell how complete the times of day are. hasFullClock is set once one cannot lack an AM or a PM.
+	firstTimeOfDayMs              int64
+	hasVaryingClock, hasFullClock bool
+	// These count the rows whose offset may be the end of a range: it differs from the last one, or follows the time of day.
+	changedOffsetCount, laterOffsetCount int
 }
 
-func (p *parser) addTime(parsed timestamp.Timestamp, cell location) {
-	if zone := p.zone.resolveValue(parsed.Zone, cell); zone != p.offsetZone {
-		p.offsetZone, p.offsetMs = timestamp.ParseZone(zone)
+const msPerMinute, msPerHour = 60_000, 3_600_000
+
+// parseTime sets parsed to the time of row. A date cell may have a time of day beside the
+// clock's column. It must then agree, or be the midnight that spreadsheets and databases add, unless time_column decides.
+func (p *parser) parseTime(row record, parsed *timestamp.Timestamp) (cell location, isValid bool, err error) {
+	cell = row.LocateCell(p.timeColumns[0])
+	dateCell := cell
+	if p.hasClockColumn {
+		cell.Text = timestamp.TrimClock(cell.Text)
 	}
-	for order, localMs := range parsed.LocalMs {
+	hasOwnClock := len(cell.Text) < len(dateCell.Text)
+	for _, index := range p.timeColumns[1:] {
+		cell.Text += " " + row.GetCell(index)
+	}
+	*parsed, isValid = p.timestamps.Parse(cell.Text)
+	if hasOwnClock {
+		switch own, isOwnValid := p.timestamps.Parse(dateCell.Text); {
+		case !isOwnValid:
+			isValid = false
+		case isValid && own.GetTimeOfDayMs()/msPerMinute == parsed.GetTimeOfDayMs()/msPerMinute && (own.GetTimeOfDayMs() != 0 || parsed.GetTimeOfDayMs() == 0),
+			row.GetCell(p.timeColumns[1]) == "" && own.GetTimeOfDayMs() != 0:
+			*parsed, cell, isValid = own, dateCell, true
+		case own.GetTimeOfDayMs() != 0 && !p.isClockSelected:
+			err = dateCell.Rejectf("has another time of day than column %d; set time_column=%[1]d if that column is right, or else ignore_columns=%[1]d",
+				p.timeColumns[1]+1)
+		case own.Zone != "" && parsed.Zone == "":
+			p.zone.addException(dateCell)
+		}
+	}
+	return cell, isValid, err
+}
+
+// checkRanges rejects times such as 04:00-05:00 whose offsets behave like the ends of ranges.
+func (p *parser) checkRanges() error {
+	const minChangeCount = 3 // The first offset counts too, and daylight-saving time explains a second one.
+	cell := p.firstRow.LocateCell(p.timeColumns[len(p.timeColumns)-1])
+	if p.changedOffsetCount >= minChangeCount && 2*p.changedOffsetCount > len(p.times) {
+		return cell.Rejectf("may be a range of times, since the offset changes from row to row; keep one time in each cell, or set time_column to another column")
+	} else if p.laterOffsetCount == len(p.times) && p.zone.used != p.TimeZone {
+		return cell.Rejectf("may be a range of times; keep one time in each cell, or set time_zone=%s if it ends with an offset", p.offsetZone)
+	}
+	return nil
+}
+
+func (p *parser) addTime(parsed *timestamp.Timestamp, cell location) {
+	if zone := p.zone.resolveValue(parsed.Zone, cell); zone != p.offsetZone {
+		if p.offsetZone, p.offsetMs = timestamp.ParseZone(zone); parsed.MayBeRange {
+			p.changedOffsetCount++
+		}
+	}
+	timeOfDayMs := parsed.GetTimeOfDayMs()
+	if len(p.times) == 0 {
+		p.firstTimeOfDayMs = timeOfDayMs
+	}
+	p.hasVaryingClock = p.hasVaryingClock || timeOfDayMs != p.firstTimeOfDayMs
+	p.hasFullClock = p.hasFullClock || parsed.HasMeridiem || parsed.IsUnix || timeOfDayMs < msPerHour || timeOfDayMs >= 13*msPerHour
+	if parsed.MayBeRange && (-p.offsetMs > timeOfDayMs || p.offsetMs == 0) && !strings.Contains(cell.Text, "T") {
+		p.laterOffsetCount++
+	}
+	for order, localMs := range &parsed.LocalMs {
 		if parsed.LocalMs[order] -= p.offsetMs; localMs == timestamp.Invalid && p.firstInvalid[order].Line == 0 {
 			p.firstInvalid[order], p.timestamps.IsExcluded[order] = cell, true
 		}

@@ -25,15 +25,30 @@ var (
 func normalize(text string) string { return normalizer.Replace(strings.ToUpper(text)) }
 
 // IsClock reports whether text is a time of day without a date.
-func IsClock(text string) bool { return clockPattern.MatchString(normalize(text)) }
+func IsClock(text string) bool {
+	return len(text) <= maxTextBytes && strings.IndexByte(text, ':') > 0 && clockPattern.MatchString(normalize(text))
+}
 
 // IsMeridiem reports whether text is AM or PM.
-func IsMeridiem(text string) bool { return slices.Contains([]string{"AM", "PM"}, normalize(text)) }
+func IsMeridiem(text string) bool {
+	return len(text) <= len("A.M.") && slices.Contains([]string{"AM", "PM"}, normalize(text))
+}
+
+// TrimClock returns the date of a timestamp that ends with a time of day, and any other text unchanged.
+func TrimClock(text string) string {
+	before, _, hasClock := strings.Cut(text, ":")
+	if date := strings.TrimRight(strings.TrimRight(before, "0123456789"), "Tt,_- \u00a0"); hasClock && date != "" {
+		return date
+	}
+	return text
+}
 
 // Format describes all texts that differ only in their digits.
 type Format struct {
 	// HasDots is set for a date such as 13.03.2026.
 	IsUnix, HasClock, HasDots bool
+	// HasMeridiem is set for a time with AM or PM. MayBeRange is set for one that ends as 04:00-05:00 does.
+	HasMeridiem, MayBeRange bool
 	// layouts has a layout of package time for each of Orders, or "". They omit the zone, which takes the last zoneBytes.
 	layouts      [OrderCount]string
 	zoneBytes    int
@@ -51,6 +66,8 @@ func deriveFormat(text string) *Format {
 	}
 	first, second, third := match[2], match[4], match[6]
 	format := Format{HasClock: match[1]+match[7] != "", HasDots: match[3][0] == '.' && len(third) == 4, zoneBytes: len(match[8]), isNormalized: match[0] == text}
+	format.HasMeridiem = strings.Contains(match[1]+match[7], "M")
+	format.MayBeRange = strings.Count(match[7], ":") == 1 && strings.HasPrefix(strings.TrimSpace(match[8]), "-") && strings.Contains(match[8], ":")
 	for index, order := range Orders {
 		switch { // A full year at the start, or the name of a month, can fix the order.
 		case !isDigit(first[0]):

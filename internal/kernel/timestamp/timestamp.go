@@ -34,6 +34,14 @@ type Timestamp struct {
 	Zone string
 }
 
+// MsPerDay is the length of a day at a fixed offset.
+const MsPerDay = 24 * 60 * 60 * 1000
+
+// GetTimeOfDayMs returns the local time since midnight, which is the same under each order.
+func (t *Timestamp) GetTimeOfDayMs() int64 {
+	return max(t.LocalMs[0], t.LocalMs[1], t.LocalMs[2]) % MsPerDay
+}
+
 // Parser caches formats and zones, so that a row costs no regular expression. The zero value is ready to use.
 type Parser struct {
 	// IsExcluded marks the Orders that the caller has ruled out.
