@@ -23,14 +23,14 @@ type relayReply struct {
 
 // fetchRelays returns the relays that the seat of owner lists. If that is late or fails, it returns those that
 // record.VoteQuorum other seats list. The error is that of the last seat, if too few have answered.
-func (c *Client) fetchRelays(owner record.Owner) (_ []record.Endpoint, err error) {
+func (c *Client) fetchRelays(owner record.Owner, seed uint32) (_ []record.Endpoint, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	firstReply, markReply := context.WithCancel(ctx)
 	defer markReply()
 	defer cancel()
-	query, replies := relayprotocol.RelayQuery{Owner: owner, Seed: rand.Uint32()}, make(chan relayReply, record.OwnerCount)
+	query, replies := relayprotocol.RelayQuery{Owner: owner, Seed: seed}, make(chan relayReply, record.OwnerCount)
 	askSeat := func(seat record.Owner) { calls.Go(func() { replies <- c.askForRelays(ctx, seat, query) }) }
 	// Many clients that start at once make every handshake late. So until a seat has replied, each timeout of a new one adds only one seat.
 	isNew := c.roundTrip.get() == 0

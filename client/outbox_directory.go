@@ -8,13 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/certificate"
 	"github.com/kaldmark-port/tallyport/internal/codec"
-	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -135,21 +133,6 @@ func (o *outboxDirectory) writeUnsyncedFile(path string, value codec.Value) {
 		byteCount, _ := file.Write(o.encodeFile(value))
 		_ = file.Truncate(int64(byteCount))
 		_ = file.Close()
-	}
-}
-
-// loadRelays returns the relays of the previous process, with the one that it used first. Like saveRelays, it needs no lock.
-func (o *outboxDirectory) loadRelays() (relays relayprotocol.RelayList) {
-	content, _ := os.ReadFile(o.relaysPath) // Without it, the device asks a seat.
-	if _, err := o.decodeFile(content, &relays); err != nil {
-		return nil
-	}
-	return relays
-}
-
-func (o *outboxDirectory) saveRelays(relays relayprotocol.RelayList) {
-	if !slices.Equal(relays, o.loadRelays()) {
-		o.writeUnsyncedFile(o.relaysPath, &relays)
 	}
 }
 

@@ -140,7 +140,7 @@ func TestNextProcessStartsAtItsStoredRelay(t *testing.T) {
 
 func TestRoundTripsOfAJobAfterIdleTime(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
-	for idleTime, expectedRoundTrips := range map[time.Duration]int{time.Second: 1, 3 * time.Minute: 1, 10 * time.Minute: 3} {
+	for idleTime, expectedRoundTrips := range map[time.Duration]int{time.Second: 1, 3 * time.Minute: 1, 10 * time.Minute: 3, sender.MaxListAge: 4} {
 		t.Run(idleTime.String(), func(t *testing.T) {
 			runWithRelays(t, func(t *testing.T, f *fixture) {
 				device := f.newDevice(f.newLink(10_000, roundTrip).newClient(client.Options{}), 0, "camera")

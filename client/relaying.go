@@ -22,6 +22,8 @@ type relayPool struct {
 	shard    *shard
 	owner    record.Owner
 	deadline deadline
+	// seed keeps the seats' list the same in each discovery, so that devices can stay at their relays.
+	seed uint32
 }
 
 // relayState is a device's use of its relays.
@@ -33,12 +35,17 @@ type relayState struct {
 	authorizedLinks [sender.MaxDeviceLinks]*sender.Link
 	// stored is the first relay of the directory's file, or zero.
 	stored record.Endpoint
+	// storedListTime is the pool's GetListTime as of the last storeRelays. lastStore is closed once that has written the file.
+	storedListTime time.Duration
+	lastStore      chan struct{}
+	// current is the relay that has last taken a request on a new link, or zero.
+	current record.Endpoint
 }
 
 func (d *Device) getRelayPool() *relayPool {
 	s, owner := d.shard, d.id.Owner
 	if s.relayPools[owner] == nil {
-		pool := &relayPool{Sender: sender.New(rand.Uint64()), shard: s, owner: owner}
+		pool := &relayPool{Sender: sender.New(rand.Uint64()), shard: s, owner: owner, seed: rand.Uint32()}
 		pool.deadline.target, s.relayPools[owner] = pool, pool
 	}
 	return s.relayPools[owner]
@@ -189,7 +196,7 @@ func (p *relayPool) listLinks() []*sender.Link {
 
 // discoverRelays takes the mutex.
 func (p *relayPool) discoverRelays() {
-	relays, err := p.shard.client.fetchRelays(p.owner)
+	relays, err := p.shard.client.fetchRelays(p.owner, p.seed)
 	p.shard.lock()
 	defer p.shard.unlock()
 	p.reportArrivals()
@@ -234,8 +241,8 @@ func (h *Handle) recordRelayProgress(link *sender.Link, confirmedBytes int) {
 	d := h.device
 	if links := d.relay.authorizedLinks[:]; !slices.Contains(links, link) {
 		copy(links[1:], links)
-		links[0] = link
-		d.storeRelays(link.Relay)
+		links[0], d.relay.current = link, link.Relay
+		d.storeRelays()
 	}
 	if d.getRelayPool().HandleProgress(d.shard.getSenderTime(), h.relayed, confirmedBytes) && len(h.input) > sender.MaxInlineBytes {
 		h.emitEvent(Event{Kind: EventUpload, UploadedBytes: confirmedBytes, InputBytes: len(h.input)})
@@ -273,6 +280,9 @@ func (h *Handle) applyRelayAnswer(answer *deviceprotocol.Answer) {
 	default:
 		pool.HandleDenial(now, h.relayed)
 	}
+	if d.relay.storedListTime != pool.GetListTime() {
+		d.storeRelays()
+	}
 }
 
 func (h *Handle) handleRelayRefusal(reason string, retryAfter time.Duration) {
@@ -291,26 +301,35 @@ func (h *Handle) handleRelayRefusal(reason string, retryAfter time.Duration) {
 func (h *Handle) acceptRelayedAck(ack *record.Ack) {
 	d, s := h.device, h.device.shard
 	s.stats.RelayedAcks++
+	d.getRelayPool().ReviewAck(s.getSenderTime(), h.relayed, ack.Record)
 	d.getRelayPool().HandleAck(s.getSenderTime(), h.relayed)
 	d.recordAck(h, ack)
 }
 
 // restoreRelays takes those of an earlier process, whose addresses an amendment may have excluded since. It takes the mutex.
-func (d *Device) restoreRelays(relays []record.Endpoint) {
+func (d *Device) restoreRelays(relays []record.Endpoint, age time.Duration) {
 	d.shard.lock()
 	defer d.shard.unlock()
 	if relays = d.shard.client.filterRelays(d.id.Owner, relays); len(relays) > 0 {
 		d.relay.stored = relays[0]
-		d.getRelayPool().RestoreRelays(relays)
+		d.getRelayPool().RestoreRelays(relays, d.shard.getSenderTime()-age)
 	}
 }
 
-// storeRelays keeps current, and then its siblings, for the next process of the device's directory.
-func (d *Device) storeRelays(current record.Endpoint) {
+// storeRelays keeps the pool's relays, with the current one first, for the next process of the device's directory.
+func (d *Device) storeRelays() {
 	if d.directory == nil {
 		return
 	}
-	siblings := slices.DeleteFunc(slices.Clone(d.getRelayPool().ListRelays()), func(relay record.Endpoint) bool { return relay == current })
-	relays := relayprotocol.SelectRelays(slices.Insert(siblings, 0, current), 0)
-	d.shard.startGoroutine(func() { d.directory.saveRelays(relays) })
+	pool, state := d.getRelayPool(), &d.relay
+	relays := relayprotocol.SelectRelays(pool.ListRelays(), uint32(max(slices.Index(pool.ListRelays(), state.current), 0)))
+	listedAt, earlierStore, done := time.Now().Add(pool.GetListTime()-d.shard.getSenderTime()), state.lastStore, make(chan struct{})
+	state.storedListTime, state.lastStore = pool.GetListTime(), done
+	d.shard.startGoroutine(func() {
+		defer close(done)
+		if earlierStore != nil {
+			<-earlierStore
+		}
+		d.directory.saveRelays(relays, listedAt)
+	})
 }

@@ -202,7 +202,7 @@ func (l *relayLink) handleNotice(body []byte) error {
 		}
 		switch l.pool.reportArrivals(); notice.Kind {
 		case relayprotocol.NoticeGreeting:
-			l.pool.SetRelays(c.filterRelays(l.pool.owner, notice.Siblings))
+			l.pool.SetRelays(l.link, c.filterRelays(l.pool.owner, notice.Siblings))
 			l.pool.HandlePong(now, l.link)
 			c.roundTrip.seed(l.pool.owner, l.pool.GetRoundTrip(now))
 		case relayprotocol.NoticePong:

@@ -10,7 +10,12 @@ import (
 // This file chooses a device's relay, and decides when there is none.
 //
 // Relays that fail may only show that the uplink is down. So the devices turn to the seats only if the seats list no relay, if the
-// listed ones fail between two answers of the seats, or if several in a row hold requests without an answer.
+// listed ones fail between two answers of the seats, or if several in a row hold requests without an answer, or say that they are unavailable.
+//
+// A relay may have been revoked, so only the seats' word renews the list. A relay's own list of siblings is as old as the one before it.
+
+// MaxListAge is how long the seats' list of relays holds.
+const MaxListAge = 30 * time.Minute
 
 const (
 	// avoidanceTimeout is how long a relay that has failed gets no further device.
@@ -23,25 +28,37 @@ const (
 	maxDiscoveryDelay = 2 * time.Second
 	minBypassDuration = time.Second
 	maxBypassDuration = time.Minute
+	// From listRefreshAge on, a request starts a discovery beside itself. From MaxListAge on, a device waits for that before it takes a relay.
+	listRefreshAge = MaxListAge / 2
+	// After a discovery that has failed, an old list serves new devices for expiredListGrace, and is next refreshed after listRefreshDelay.
+	expiredListGrace = time.Second
+	listRefreshDelay = time.Minute
 )
 
 // directory is what a Sender knows about the owner's relays.
 type directory struct {
 	relays []record.Endpoint
+	// listedAt is when the seats were asked for relays, which may precede the time 0. isDoubted is true once a relay has acted as a revoked one would.
+	listedAt  time.Duration
+	isDoubted bool
+	// failedDiscoveryAt is 0 unless the last discovery has failed.
+	failedDiscoveryAt time.Duration
 	// preferred is the relay of the next device that needs one, or zero.
 	preferred    record.Endpoint
 	avoidedUntil map[record.Endpoint]time.Duration
 	// failureCount counts the relays that have failed since any progress or discovery. stallCount counts those that have held or
 	// forged a proof since the last ack or refusal.
 	failureCount, stallCount int
+	// unavailableRelays holds the last ones that have said so since any ack.
+	unavailableRelays []record.Endpoint
 
 	// waiting holds the devices that need the result of a discovery. askedAt is 0 unless one runs.
 	waiting        []*Device
 	askedAt        time.Duration
 	discoveryDelay time.Duration
 	discoveryTimer timer
-	// isOnTrial is true from a discovery until a relay makes progress.
-	isOnTrial bool
+	// isOnTrial is true from a discovery until a relay makes progress, unless that has only refreshed the list.
+	isOnTrial, isRefreshing bool
 
 	// isBypassed is true while the devices use the seats. From nextTrialAt on, the next job starts a discovery beside that.
 	isBypassed bool
@@ -62,18 +79,52 @@ func (s *Sender) CheckRelays(now time.Duration) bool {
 // ListRelays returns the known relays. The caller must not modify the result.
 func (s *Sender) ListRelays() []record.Endpoint { return s.relays }
 
-// SetRelays retains the relays that a relay has listed, unless there are none.
-func (s *Sender) SetRelays(relays []record.Endpoint) {
-	if len(relays) > 0 {
+// SetRelays retains the siblings that the relay of l has listed, unless there are none.
+func (s *Sender) SetRelays(l *Link, relays []record.Endpoint) {
+	if len(relays) > 0 && !l.isUnlisted {
 		s.relays = relays
 	}
 }
 
 // RestoreRelays retains the relays of an earlier process, unless the Sender knows others. The first one gets the next device.
-func (s *Sender) RestoreRelays(relays []record.Endpoint) {
+// listedAt is that process's result of GetListTime, on this Sender's clock.
+func (s *Sender) RestoreRelays(relays []record.Endpoint, listedAt time.Duration) {
 	if len(s.relays) == 0 && len(relays) > 0 {
-		s.relays, s.preferred = relays, relays[0]
+		s.relays, s.preferred, s.listedAt = relays, relays[0], listedAt
 	}
+}
+
+// GetListTime returns when the seats have last vouched for ListRelays. It is MaxListAge earlier while that is in doubt.
+func (s *Sender) GetListTime() time.Duration {
+	if s.isDoubted {
+		return s.listedAt - MaxListAge
+	}
+	return s.listedAt
+}
+
+// ReviewAck precedes HandleAck. A revoked relay can submit a request at a seat, but the log then names another relay.
+func (s *Sender) ReviewAck(now time.Duration, j *Job, assignment *record.Assignment) {
+	if s.now = now; j.link != nil && (assignment.Relay == nil || assignment.Relay.TLSKey != j.link.Relay.TLSKey) {
+		s.doubtRelays()
+	}
+}
+
+// doubtRelays follows a job that its relay has had, and has not taken into the log.
+func (s *Sender) doubtRelays() {
+	s.isDoubted = true
+	s.refreshList()
+}
+
+func (s *Sender) refreshList() {
+	if s.now-s.GetListTime() >= listRefreshAge && (s.failedDiscoveryAt == 0 || s.now-s.failedDiscoveryAt >= listRefreshDelay) {
+		s.isRefreshing = s.isRefreshing || s.askedAt == 0
+		s.startDiscovery()
+	}
+}
+
+// isListExpired is false just after a discovery has failed, since a device that reaches no seat must still use its relays.
+func (s *Sender) isListExpired() bool {
+	return s.now-s.listedAt >= MaxListAge && (s.failedDiscoveryAt == 0 || s.now-s.failedDiscoveryAt >= expiredListGrace)
 }
 
 func (s *Sender) isUsable(relay record.Endpoint) bool {
@@ -111,13 +162,7 @@ func (s *Sender) assignLink(d *Device) bool {
 		return false
 	}
 	relay, isFound := s.chooseRelay()
-	if !isFound || d.awaitsRelays || s.failureCount >= maxFailedRelays || s.awaitsPrefixRelay(d) {
-		if len(d.unacked) > 0 && !d.awaitsRelays {
-			d.awaitsRelays, s.waiting = true, append(s.waiting, d)
-			s.startDiscovery()
-		}
-		return false
-	}
+	needsDiscovery := !isFound || d.awaitsRelays || s.failureCount >= maxFailedRelays || len(s.unavailableRelays) >= maxFailedRelays || s.awaitsPrefixRelay(d)
 	candidates := append(d.listSpareRelays(), s.preferred)
 	if len(d.unacked) > 0 {
 		candidates = append(candidates, d.unacked[0].PartlyUploadedTo)
@@ -127,9 +172,19 @@ func (s *Sender) assignLink(d *Device) bool {
 			relay = candidate
 		}
 	}
-	s.preferred = record.Endpoint{}
-	s.setLink(d, s.getLink(relay))
-	return true
+	if !needsDiscovery && !s.isListExpired() {
+		s.preferred = record.Endpoint{}
+		s.setLink(d, s.getLink(relay))
+		return true
+	}
+	if len(d.unacked) > 0 && !d.awaitsRelays {
+		if !needsDiscovery && len(s.waiting) == 0 {
+			s.preferred = s.getLink(relay).Relay // The seats will probably list it again.
+		}
+		d.awaitsRelays, s.waiting = true, append(s.waiting, d)
+		s.startDiscovery()
+	}
+	return false
 }
 
 // awaitsPrefixRelay is true once after a relay with much of d's oldest input has failed. A discovery then shows that the uplink works,
@@ -162,19 +217,31 @@ func (*directory) handleTimer(s *Sender) {
 
 // HandleDiscovery takes the result of Discover, and retains relays. hasAnswer is false if too few seats were reachable.
 func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, hasAnswer bool) {
-	askedAt := s.askedAt
-	if s.now, s.askedAt = now, 0; !hasAnswer {
+	askedAt, isRefresh := s.askedAt, s.isRefreshing && len(s.waiting) == 0
+	if s.now, s.askedAt, s.failedDiscoveryAt, s.isRefreshing = now, 0, 0, false; !hasAnswer {
+		s.failedDiscoveryAt, s.unavailableRelays = now, nil
 		s.isOnTrial, s.discoveryDelay = false, min(max(2*s.discoveryDelay, minDiscoveryDelay), maxDiscoveryDelay)
 		s.timers.schedule(&s.discoveryTimer, now+s.addJitter(s.discoveryDelay))
+		if now-s.listedAt >= MaxListAge {
+			s.releaseWaiting()
+		}
 		return
+	}
+	s.listedAt, s.isDoubted = askedAt, false
+	s.unavailableRelays = slices.DeleteFunc(s.unavailableRelays, func(relay record.Endpoint) bool { return !slices.Contains(relays, relay) })
+	for _, l := range s.links {
+		l.isUnlisted = !slices.Contains(relays, l.Relay)
 	}
 	if s.relays, s.isListEmpty, s.discoveryDelay = relays, len(relays) == 0, 0; s.roundTrip.base == 0 {
 		s.roundTrip.addSample(now, (now-askedAt)/dialRoundTrips)
 	}
 	wasBypassed := s.isBypassed
 	hasFailed := s.isOnTrial && (s.failureCount > 0 || slices.ContainsFunc(s.links, func(l *Link) bool { return s.isOutrun(l, askedAt) }))
+	if len(s.unavailableRelays) >= maxFailedRelays {
+		hasFailed, s.unavailableRelays = true, s.unavailableRelays[1:] // The next trial needs to fail only once.
+	}
 	s.forgiveRelays()
-	if s.failureCount, s.isOnTrial = 0, true; s.isListEmpty || hasFailed || wasBypassed {
+	if s.failureCount, s.isOnTrial = 0, s.isOnTrial || !isRefresh; s.isListEmpty || hasFailed || wasBypassed {
 		s.startBypass()
 	}
 	s.failSuspects(askedAt, nil)
@@ -182,6 +249,20 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 		s.getLink(relay) // Its greeting ends the bypass.
 	}
 	s.releaseWaiting()
+	for _, l := range slices.Clone(s.links) {
+		if l.isUnlisted {
+			for _, d := range l.listDevices() {
+				s.advanceDevice(d)
+			}
+		}
+	}
+}
+
+// leaveUnlistedRelay precedes each input of d. The relay finishes the jobs that it has, since it may only be draining.
+func (s *Sender) leaveUnlistedRelay(d *Device) {
+	if d.link != nil && d.link.isUnlisted && d.getNextJob() != nil {
+		s.setLink(d, nil)
+	}
 }
 
 // forgiveRelays follows a discovery. The failures may have been the uplink's, so relays are tried again if no other is left, or

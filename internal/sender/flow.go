@@ -80,6 +80,7 @@ func (d *Device) isStreaming() bool {
 // advanceDevice follows each change that may let d send.
 func (s *Sender) advanceDevice(d *Device) {
 	s.finishMove(d)
+	s.leaveUnlistedRelay(d)
 	if d.link == nil && (len(d.unacked) == 0 || d.retryTimer.isSet() || !s.assignLink(d)) {
 		return
 	}
@@ -100,7 +101,7 @@ func (s *Sender) serveLinks(d *Device) {
 }
 
 func (s *Sender) queueDevice(d *Device) {
-	if j := d.getNextJob(); j != nil && !d.isQueued {
+	if j := d.getNextJob(); j != nil && !d.isQueued && !d.link.isUnlisted {
 		queue := d.link.getQueue(j.isStream())
 		d.isQueued, *queue = true, append(*queue, d)
 	}
@@ -175,6 +176,7 @@ func (s *Sender) sendRequest(j *Job, l *Link) {
 	l.usedAt = s.now
 	s.timers.schedule(&j.timer, s.now+s.getProbeDelay())
 	s.emit(SendRequest{l, j.tag, j, j.isAcked, j.awaitsEarlierInputs})
+	s.refreshList()
 }
 
 func (s *Sender) sendInput(j *Job) {

@@ -27,6 +27,8 @@ type Link struct {
 	Relay record.Endpoint
 
 	isEstablished, isClosed, isSpare bool
+	// isUnlisted is true if the last discovery has omitted Relay, which then gets no further input.
+	isUnlisted bool
 	// devices holds those whose link or nextLink this is, with the order of their arrival.
 	devices    map[*Device]uint64
 	lastSerial uint64
@@ -76,8 +78,10 @@ func (s *Sender) findLink(relay record.Endpoint) *Link {
 	return nil
 }
 
+// getLink needs a relay that the seats or a listed relay have named.
 func (s *Sender) getLink(relay record.Endpoint) *Link {
 	if l := s.findLink(relay); l != nil {
+		l.isUnlisted = false
 		return l
 	}
 	return s.openLink(relay)
@@ -115,7 +119,7 @@ func (s *Sender) HandleMove(now time.Duration, j *Job, relay record.Endpoint) {
 		d.slowRelays = append(d.slowRelays[max(len(d.slowRelays)+1-MaxDeviceLinks, 0):], slowRelay{j.link.Relay, now + avoidanceTimeout})
 		d.spareLinks = slices.DeleteFunc(d.spareLinks, func(spare *Link) bool { return spare == j.link })
 	}
-	if d.link != nil && d.link == j.link && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
+	if d.link != nil && d.link == j.link && !d.link.isUnlisted && d.nextLink == nil && relay != d.link.Relay && s.isUsable(relay) && now >= d.nextMoveAt {
 		s.now, d.nextMoveAt = now, now+moveInterval
 		s.startMove(d, relay)
 		s.advanceDevice(d)
@@ -137,7 +141,9 @@ func (s *Sender) finishMove(d *Device) {
 // HandleUnavailable follows the relay's notice that it takes no new job, such as j. It finishes those that it has.
 func (s *Sender) HandleUnavailable(now time.Duration, j *Job) {
 	if s.now = now; j.link != nil {
-		s.recordFailure(j.link.Relay)
+		if s.recordFailure(j.link.Relay) {
+			s.unavailableRelays = append(s.unavailableRelays[max(len(s.unavailableRelays)+1-maxFailedRelays, 0):], j.link.Relay)
+		}
 		s.leaveRelay(j)
 	}
 }
@@ -170,7 +176,7 @@ func (s *Sender) HandleClose(now time.Duration, l *Link, isFaulty bool) {
 		return
 	}
 	s.now = now
-	isInterrupted := l.progressAt != 0 && !isFaulty
+	isInterrupted := l.progressAt != 0 && !isFaulty && !l.isUnlisted
 	if isFaulty {
 		s.stallCount++
 	}
@@ -235,7 +241,7 @@ func (s *Sender) resendAcked(j *Job, getReplacement func() *Link) {
 			s.assignLink(d)
 		}
 	}
-	if d.link == nil || j.isEscalated {
+	if d.link == nil || d.link.isUnlisted || j.isEscalated {
 		s.escalateJob(j)
 		return
 	}

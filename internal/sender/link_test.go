@@ -11,7 +11,7 @@ import (
 
 func TestDeviceFollowsOneMoveInEachInterval(t *testing.T) {
 	s, d, relays := New(1), new(Device), []record.Endpoint{{Address: "a"}, {Address: "b"}}
-	s.RestoreRelays(relays)
+	s.RestoreRelays(relays, 0)
 	moveCount := 0
 	for now := moveInterval / 5; now <= 2*moveInterval; now += moveInterval / 5 {
 		j := new(Job)
@@ -30,7 +30,7 @@ func TestDeviceFollowsOneMoveInEachInterval(t *testing.T) {
 
 func TestLateRefusalDoesNotUndoAMove(t *testing.T) {
 	s, d, j, relays := New(1), new(Device), new(Job), []record.Endpoint{{Address: "a"}, {Address: "b"}}
-	s.RestoreRelays(relays)
+	s.RestoreRelays(relays, 0)
 	s.Submit(1, d, j)
 	s.HandlePong(2, j.link)
 	s.HandleMove(3, j, relays[1])
@@ -43,7 +43,7 @@ func TestLateRefusalDoesNotUndoAMove(t *testing.T) {
 
 func TestSlowHandshakeDoesNotDelayTheTestOfASilentRelay(t *testing.T) {
 	s, d, first, now := New(1), new(Device), new(Job), time.Second
-	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}}, 0)
 	s.Submit(1, d, first)
 	s.HandlePong(now, first.link)
 	s.Finish(now, first)
@@ -60,7 +60,7 @@ func TestSlowHandshakeDoesNotDelayTheTestOfASilentRelay(t *testing.T) {
 
 func TestDeviceLeavesARelayThatNeverConfirmsAWrittenInput(t *testing.T) {
 	s, d, j := New(1), new(Device), &Job{InputBytes: 2 * MaxInlineBytes}
-	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+	s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}}, 0)
 	s.Submit(1, d, j)
 	first, now := j.link, time.Duration(2)
 	for s.HandleWritten(now, first, j.tag); j.link == first; s.HandleDeadlines(now) {
@@ -73,7 +73,7 @@ func TestDeviceLeavesARelayThatNeverConfirmsAWrittenInput(t *testing.T) {
 func TestDeviceStaysAtARelayWhoseBacklogMoves(t *testing.T) {
 	for _, isMoving := range []bool{true, false} {
 		s, d, j := New(1), new(Device), new(Job)
-		s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}})
+		s.RestoreRelays([]record.Endpoint{{Address: "a"}, {Address: "b"}}, 0)
 		s.Submit(1, d, j)
 		first := j.link
 		s.HandlePong(2, first)

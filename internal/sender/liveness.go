@@ -132,7 +132,7 @@ func (s *Sender) reviewSilence(l *Link) {
 	s.timers.schedule(&l.timer, s.now+s.getSilenceTimeout(l))
 	isIdle := func(other *Link) bool { return other.pingedAt == 0 && other.awaitedSince == 0 }
 	switch index := slices.IndexFunc(s.links, isIdle); {
-	case l.testCount == 1 && l.hasPartialUpload():
+	case l.testCount == 1 && l.hasPartialUpload() && !l.isUnlisted:
 		s.openLink(l.Relay) // Only the connection may be dead, and the relay has a prefix.
 	case index >= 0:
 		s.sendPing(s.links[index])
@@ -230,7 +230,7 @@ func (s *Sender) failSuspects(askedAt time.Duration, witness *Link) {
 
 // chooseEstablishedLink returns a random link to a usable relay that is no suspect, or nil.
 func (s *Sender) chooseEstablishedLink() *Link {
-	links := slices.DeleteFunc(slices.Clone(s.links), func(l *Link) bool { return !l.isEstablished || !s.isUsable(l.Relay) })
+	links := slices.DeleteFunc(slices.Clone(s.links), func(l *Link) bool { return !l.isEstablished || l.isUnlisted || !s.isUsable(l.Relay) })
 	if len(links) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@
 //   - A device sends its requests in order. One that follows an unacked request on another link is marked as ahead.
 //   - A request is sent only once its link has taken the earlier inputs. So TCP paces a device, and no rate is estimated.
 //   - Refusals send no device to the seats while those list its relays.
+//   - A relay gets no input once the seats have ceased to list it. A list holds for MaxListAge, unless no seat answers.
 //   - Silence fails a relay only once another server has answered a later question, so a slow or broken uplink fails none.
 //   - An idle device has no timer but that which closes its link.
 package sender
@@ -146,7 +147,7 @@ func (s *Sender) HandleAck(now time.Duration, j *Job) {
 		return
 	}
 	d := j.device
-	s.now, j.isAcked, j.dueAt, s.stallCount = now, true, now+j.Cost, 0
+	s.now, j.isAcked, j.dueAt, s.stallCount, s.unavailableRelays = now, true, now+j.Cost, 0, nil
 	if d.advancedAt, d.refusalCount = now, 0; d.window > 0 {
 		d.window++
 	}
@@ -191,6 +192,7 @@ func (s *Sender) HandleDenial(now time.Duration, j *Job) {
 	case j.isAcked || j != d.unacked[0]:
 		s.HandleRefusal(now, j, 0) // The answer may be a consequence of an earlier job's.
 	default:
+		s.doubtRelays()
 		s.detachJob(j)
 		s.useSeats(d)
 		s.serveLink(link)

@@ -87,7 +87,7 @@ func (s *Sender) selectLink(d *Device) {
 	if oldest := d.unacked[0]; oldest.IsDelivered() && s.now-oldest.deliveredAt > maxSpreadDelay {
 		return // Behind a late ack, requests that are ahead would expire in the log.
 	}
-	d.spareLinks = slices.DeleteFunc(d.spareLinks, func(l *Link) bool { return l.isClosed || l.Relay == d.link.Relay })
+	d.spareLinks = slices.DeleteFunc(d.spareLinks, func(l *Link) bool { return l.isClosed || l.isUnlisted || l.Relay == d.link.Relay })
 	margin, usualLag := switchMargin+switchRoundTrips*s.roundTrip.base, d.link.lag
 	wait, duration := s.estimateUpload(d.link, j, usualLag)
 	bestIndex, bestDelay := -1, min(wait+duration-margin, maxSpreadDelay)

@@ -218,7 +218,7 @@ func (c *client) sendInput(j *job, link *sender.Link, tag uint32) {
 
 func (c *client) handleNotice(link *sender.Link, notice *relayprotocol.Notice) {
 	if notice.Kind != relayprotocol.NoticeUnavailable {
-		c.sender.SetRelays(notice.Siblings)
+		c.sender.SetRelays(link, notice.Siblings)
 		if c.sender.HandlePong(c.getUptime(), link); notice.IsBacklogMoving {
 			c.sender.HandleBacklog(c.getUptime(), link)
 		}
@@ -256,6 +256,7 @@ func (j *job) isFalseConflict(answer *deviceprotocol.Answer) bool {
 func (c *client) applyRelayAnswer(j *job, answer *deviceprotocol.Answer) {
 	switch s, now := c.simulation, c.getUptime(); {
 	case answer.Kind == deviceprotocol.AnswerAck:
+		c.sender.ReviewAck(now, j.relayed, answer.Ack.Record)
 		c.sender.HandleAck(now, j.relayed)
 		c.acceptAck(j, answer.Ack)
 	case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:

@@ -32,8 +32,8 @@ type deviceHead struct {
 	digest   record.Digest
 }
 
-// Log orders requests and implements deviceapi.Ledger. Each job's relay and first replica is its
-// owner's worker, and its other replicas are those of the next two owners. A job's output is the
+// Log orders requests and implements deviceapi.Ledger. Each job's first replica, and its relay unless a Relay has
+// submitted it, is its owner's worker, and its other replicas are those of the next two owners. A job's output is the
 // SHA-256 of its input, in hexadecimal.
 type Log struct {
 	consortium *Consortium
@@ -42,6 +42,8 @@ type Log struct {
 	// certificates holds each entry's certificates by record index, so that writers take no lock.
 	certificates sync.Map
 	jobsByDigest sync.Map
+	// relaysByDigest has the *record.Endpoint of the Relay that has last submitted a request.
+	relaysByDigest sync.Map
 	// inputMutex guards running, the delays, and holders and expired of all jobs.
 	inputMutex          sync.Mutex
 	running             map[int64][]*job
@@ -187,7 +189,9 @@ func (l *Log) admitRequest(seat record.Owner, request *record.Request, digest re
 		return intake.Verdict{Code: intake.WrongPrevious, Sequence: head.sequence, Height: l.getAppliedHeightLocked()}
 	}
 	added := &job{assignment: &record.Assignment{Request: *request, EntrySeat: seat, Relay: &l.consortium.Workers[device.Owner].Endpoint}, digest: digest}
-	if l.lacksRelays {
+	if relay, isRelayed := l.relaysByDigest.Load(digest); isRelayed {
+		added.assignment.Relay = relay.(*record.Endpoint)
+	} else if l.lacksRelays {
 		added.assignment.Relay = nil
 	}
 	for offset := range record.Owner(record.VoteQuorum) {

@@ -22,6 +22,8 @@ type RelayFaults struct {
 	RetryAfterMs uint32
 	// IsUnavailable sends every device elsewhere. HoldsRequests logs nothing. DropsInputs logs requests, and gives no replica their inputs.
 	IsUnavailable, HoldsRequests, DropsInputs bool
+	// IsRevoked submits each request as its device would, so that no ack names the relay.
+	IsRevoked bool
 	// StatedEpoch is the newest epoch that the relay claims to know.
 	StatedEpoch uint32
 	// MoveTo, if set, is the advice that follows each request.
@@ -114,6 +116,9 @@ func (r *Relay) applyChange(change func()) {
 
 // logRequest reports false after a final answer.
 func (r *Relay) logRequest(j *relayedJob) bool {
+	if !r.faults.IsRevoked {
+		r.consortium.Log.relaysByDigest.Store(j.digest, &r.Endpoint)
+	}
 	verdict, kind := r.consortium.Seats[r.Endpoint.Worker.Owner].Submit([]intake.Request{{SignedRequest: j.SignedRequest}})[0], deviceprotocol.AnswerUnknown
 	stored, _ := r.consortium.Log.FindJob(j.Request.JobID)
 	switch {
