@@ -85,11 +85,7 @@ func TestRelayAndReplicaWorkWithoutTheirSeats(t *testing.T) {
 			c := startCluster(t, localcluster.Spec{WorkerCount: 5, Slots: 1})
 			_, identity := c.enrollDevice(0, "camera")
 			device := c.openRelayedDevice(identity)
-			// Workers learn of each other from their seats, so owner 1's must have voted through the relay before those stop.
-			for hasVoted := false; !hasVoted; {
-				_, result := device.runThroughRelay(newLargeJob(1))
-				hasVoted = slices.ContainsFunc(result.Certificate.Votes, func(signed record.SignedVote) bool { return signed.Vote.Worker.Owner == 1 })
-			}
+			device.runThroughRelay(newJob(1))
 			require.NoError(t, stopSeats(c.Cluster, c.ListNames(localcluster.RoleSeat, 0, 1)...))
 			job := newLargeJob(2)
 			job.Cost = 400 * time.Millisecond

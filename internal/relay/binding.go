@@ -62,6 +62,7 @@ type binder struct {
 	// Until busyUntil, three owners were too lately busy to ask for free slots. Until fullUntil, they were too lately full to ask at all.
 	// longFullUntil is the same for long jobs, which workers refuse sooner.
 	busyUntil, fullUntil, longFullUntil time.Duration
+	reachability                        reachability
 }
 
 type ownerWait struct{ wait, reportedAt time.Duration }
@@ -164,6 +165,7 @@ func (r *Relay) completeBinding(j *job) {
 	case j.hasFullLink:
 		r.awaitLinks(j)
 	default:
+		r.recordFailedBinding()
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "no three owners' workers accept the job"))
 	}
 }

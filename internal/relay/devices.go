@@ -178,17 +178,6 @@ func (r *Relay) Disconnect(now time.Duration, link any) {
 	}
 }
 
-// SetDeviceKeys updates the Directory, and ends the jobs that were signed with a key that is no longer enrolled.
-func (r *Relay) SetDeviceKeys(now time.Duration, keys relayprotocol.DeviceKeys) {
-	r.now = now
-	for _, device := range keys {
-		r.Directory.deviceKeys[device.Name] = device.Key
-	}
-	for _, j := range r.listJobs(func(j *job) bool { return j.DeviceKey != r.Directory.FindDeviceKey(j.getDevice()) }) {
-		r.denyJob(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnauthorized, Reason: "the device's key was replaced"})
-	}
-}
-
 // Refuse answers a request that does not become a job.
 func (r *Relay) Refuse(subscriber Subscriber, reason string) {
 	answer := newRefusal(retryAfterMs, reason)

@@ -9,7 +9,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Directory is what a worker has learned from its own seat. It stays usable while that seat is down.
+// Directory is what a worker has learned about the log's state: from its own seat, or without that from the rivals (sources.go).
 type Directory struct {
 	owner record.Owner
 	key   record.PublicKey
@@ -27,6 +27,7 @@ type Directory struct {
 	policyView placement.View
 	deviceKeys map[string]record.PublicKey
 	kernels    relayprotocol.Kernels
+	sources    sources
 }
 
 // SetFleet retains fleet.

@@ -7,20 +7,15 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Kernels is what a seat tells its own workers about the users' kernels.
+// Kernels is what a worker has learned about the users' kernels from each DirectoryUpdate.
 type Kernels struct {
 	Catalog manifest.Catalog
-	// Approvals are those of the seat's owner.
-	Approvals []payload.Approval
 	// Offers is indexed like Fleet.
 	Offers [record.OwnerCount][]payload.KernelOffers
 }
 
+// Approvals are those of the seat's owner.
+type Approvals []payload.Approval
+
 // Code lists the fields.
-func (k *Kernels) Code(c *codec.Codec) {
-	k.Catalog.Code(c)
-	payload.CodeApprovals(c, &k.Approvals)
-	for owner := range k.Offers {
-		codec.List(c, "workers", &k.Offers[owner], maxWorkersPerOwner, (*payload.KernelOffers).Code)
-	}
-}
+func (a *Approvals) Code(c *codec.Codec) { payload.CodeApprovals(c, (*[]payload.Approval)(a)) }

@@ -43,12 +43,11 @@ const (
 	kindDelivery
 	KindAnswers
 	KindClock
-	KindFleet
+	KindDirectory
 	KindView
 	KindDeviceKeys
-	KindKernels
+	KindApprovals
 	KindObservations
-	KindRevokedWorkers
 	KindPlacementSettings
 	KindProposals
 )
@@ -65,12 +64,16 @@ type Delivery struct {
 	// Observations and ProposalQueries go only to the own seat.
 	Observations    Observations
 	ProposalQueries []ProposalQuery
+	// FollowsDirectory, unless nil, starts or stops a rival seat's DirectoryUpdate and DeviceKeys. The own seat always sends them.
+	FollowsDirectory *bool
 }
 
 // Watch asks for the proofs of a request that this seat need not propose.
 type Watch struct {
 	Tag     uint32
 	Request *record.Request
+	// DeviceKey has signed the request for the relay.
+	DeviceKey record.PublicKey
 	// AckHeight is 0 if the relay lacks the ack.
 	AckHeight uint64
 }
@@ -85,6 +88,7 @@ func (d *Delivery) Code(c *codec.Codec) {
 	codec.List(c, "watches", &d.Watches, MaxDeliveryItems, func(watch *Watch, c *codec.Codec) {
 		c.Uint32(&watch.Tag)
 		codec.Pointer(c, "request", &watch.Request, (*record.Request).Code)
+		watch.DeviceKey.Code(c)
 		c.SafeInteger("ack height", &watch.AckHeight)
 	})
 	if payload.CodeVotes(c, &d.Votes); len(d.Votes) > MaxDeliveryItems {
@@ -93,6 +97,7 @@ func (d *Delivery) Code(c *codec.Codec) {
 	codec.List(c, "canceled tags", &d.CanceledTags, MaxDeliveryItems, codeTag)
 	d.Observations.Code(c)
 	codec.List(c, "proposal queries", &d.ProposalQueries, MaxDeliveryItems, (*ProposalQuery).Code)
+	codec.Optional(c, "follows directory", &d.FollowsDirectory, func(follows *bool, c *codec.Codec) { c.Bool(follows) })
 }
 
 // GetSubmissions returns those of the batch, if any.
@@ -135,8 +140,8 @@ func receiveValue(conn *transport.Conn, expectedKind uint8, maxBodyBytes int, va
 	return codec.Decode(body, value)
 }
 
-// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *Fleet, *View, *DeviceKeys, *Kernels or *Observations.
-// A seat sends the last five only to its own workers, and *RevokedWorkers only to the others.
+// ReceiveFromSeat returns a *deviceprotocol.AnswerBatch, *Clock, *DirectoryUpdate or *DeviceKeys. A seat's own workers also
+// get *View, *Approvals, *Observations, *PlacementSettings and *Proposals.
 func ReceiveFromSeat(conn *transport.Conn) (codec.Value, error) {
 	kind, body, err := conn.Receive(deviceprotocol.MaxResponseBytes)
 	if err != nil {
@@ -152,20 +157,18 @@ func DecodeFromSeat(kind uint8, body []byte) (message codec.Value, _ error) {
 		message = new(deviceprotocol.AnswerBatch)
 	case KindClock:
 		message = new(Clock)
-	case KindFleet:
-		message = new(Fleet)
+	case KindDirectory:
+		message = new(DirectoryUpdate)
 	case KindView:
 		message = new(View)
 	case KindPlacementSettings:
 		message = new(PlacementSettings)
 	case KindProposals:
 		message = new(Proposals)
-	case KindRevokedWorkers:
-		message = new(RevokedWorkers)
 	case KindDeviceKeys:
 		message = new(DeviceKeys)
-	case KindKernels:
-		message = new(Kernels)
+	case KindApprovals:
+		message = new(Approvals)
 	case KindObservations:
 		message = new(Observations)
 	default:
@@ -182,15 +185,6 @@ func (k *Clock) Code(c *codec.Codec) { c.SafeInteger("time", &k.TimeMs) }
 
 // Fleet lists the workers by owner and index. One that cannot vote is nil.
 type Fleet [record.OwnerCount][]*record.Endpoint
-
-// Code lists the fields.
-func (f *Fleet) Code(c *codec.Codec) {
-	for owner := range f {
-		codec.List(c, "workers", &f[owner], maxWorkersPerOwner, func(endpoint **record.Endpoint, c *codec.Codec) {
-			codec.Optional(c, "worker", endpoint, (*record.Endpoint).Code)
-		})
-	}
-}
 
 // Priority is what a worker's slots give the next job of a device owner.
 type Priority struct {
@@ -226,21 +220,4 @@ func (v *View) Code(c *codec.Codec) {
 			c.Bool(&worker.AvoidedBy[v.Seat])
 		})
 	}
-}
-
-// DeviceKey is the current key of a device of the seat's owner. It is zero if the device is revoked.
-type DeviceKey struct {
-	Name string
-	Key  record.PublicKey
-}
-
-// DeviceKeys replaces the keys of the devices that it names.
-type DeviceKeys []DeviceKey
-
-// Code lists the fields.
-func (k *DeviceKeys) Code(c *codec.Codec) {
-	codec.List(c, "device keys", (*[]DeviceKey)(k), MaxDeviceKeys, func(device *DeviceKey, c *codec.Codec) {
-		c.Text("device name", &device.Name, record.MaxNameBytes)
-		device.Key.Code(c)
-	})
 }

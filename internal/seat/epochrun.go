@@ -221,6 +221,9 @@ func (s *seat) enterEpoch(ctx context.Context, group *errgroup.Group, snapshot *
 	if err := s.openEpoch(epochConfig, snapshot, isComputed); err != nil {
 		return err
 	}
+	if !isComputed {
+		s.epoch.Load().application.FollowSnapshot()
+	}
 	s.options.Logger.Info("entered a new epoch", "epoch", m.Epoch, "height", snapshot.Entry.Checkpoint.Height, "snapshot_from_peers", !isComputed)
 	if address := epochConfig.ListenAddress; address != previous.config.ListenAddress {
 		if listener, err := s.options.Network.Listen(address); err != nil {

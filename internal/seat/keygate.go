@@ -55,13 +55,17 @@ func (g *keyGate) canCatchUp(status *engine.Status) bool {
 	return !status.CaughtUp || g.lastPosition != previousPosition
 }
 
-func (s *seat) getStartProgress(run *epochRun, phase operator.Phase) startProgress {
-	m, seatCount := run.config.Manifest, 0
+func (s *seat) countConnectedPeers(run *epochRun) (peerCount int) {
 	for owner := range record.Owner(record.OwnerCount) {
-		if owner == s.config.Owner || run.mesh.IsConnected(owner) {
-			seatCount++
+		if owner != s.config.Owner && run.mesh.IsConnected(owner) {
+			peerCount++
 		}
 	}
+	return peerCount
+}
+
+func (s *seat) getStartProgress(run *epochRun, phase operator.Phase) startProgress {
+	m, seatCount := run.config.Manifest, 1+s.countConnectedPeers(run)
 	status := run.engine.GetStatus()
 	return startProgress{
 		phase: phase, hasQuorum: seatCount >= record.Quorum && s.monitor.keys.canCatchUp(&status),

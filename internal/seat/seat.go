@@ -222,6 +222,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		IsDeviceReserved: s.state.IsDeviceReserved,
 		FetchInput:       s.fetchInput,
 		ListKernels:      s.listKernels,
+		IsStateCurrent:   s.isStateCurrent,
 		ListRelays:       s.listRelays,
 		Outcomes:         ledger.NewOutcomeReader(s.ledger),
 		Recorder:         s.recorder,

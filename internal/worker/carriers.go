@@ -18,7 +18,7 @@ import (
 )
 
 // This file keeps the relay's connections to the seats. That to the own seat also brings the directory, so it always
-// exists. The others start with the first device, or with an offer while that one is down.
+// exists. The others start with the first device, or once the own seat's directory is stale.
 
 const (
 	// After a burst of carrierDialBurst, the dials to one seat are carrierDialInterval apart. Every worker of the port may be dialing it.
@@ -30,9 +30,12 @@ const (
 
 // carrierLink is the queue of the connection to one seat. It is guarded by worker.mutex.
 type carrierLink struct {
-	// wake is nil while there is no connection.
+	// conn and wake are nil while there is no connection.
+	conn  *transport.Conn
 	wake  chan struct{}
 	queue []relay.SendToSeat
+	// followsDirectory is what the seat was last told.
+	followsDirectory bool
 }
 
 func (l *carrierLink) queueLocked(message relay.SendToSeat) {
@@ -89,7 +92,7 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
 	wake := make(chan struct{}, 1)
 	w.mutex.Lock()
-	w.carriers[seat] = carrierLink{wake: wake}
+	w.carriers[seat] = carrierLink{conn: conn, wake: wake}
 	w.mutex.Unlock()
 	var sender sync.WaitGroup
 	sender.Go(func() { w.sendDeliveries(conn, seat, wake) })
@@ -99,8 +102,8 @@ func (w *worker) serveCarrier(conn *transport.Conn, seat record.Owner) error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.carriers[seat] = carrierLink{}
-		w.setRevokedWorkersLocked(seat, nil)
 		w.relay.HandleDisconnect(w.getRelayTime(), seat)
+		w.reviewDirectoryLocked()
 		w.performRelayEffectsLocked()
 	}()
 	for {
@@ -188,33 +191,33 @@ func (w *worker) applySeatMessage(seat record.Owner, message codec.Value) {
 	defer w.mutex.Unlock()
 	defer w.performRelayEffectsLocked()
 	now := w.getRelayTime()
+	if w.relay.HandleDirectoryMessage(now, seat, message) {
+		w.config.Manifest.SetCatalog(w.relay.Directory.GetCatalog())
+		w.followInputLimitLocked()
+	}
 	switch message := message.(type) {
 	case *deviceprotocol.AnswerBatch:
 		for index := range *message {
 			w.relay.HandleAnswer(now, seat, &(*message)[index])
 		}
-	case *relayprotocol.RevokedWorkers:
-		w.setRevokedWorkersLocked(seat, *message)
 	case *relayprotocol.Clock:
 		w.relay.HandleClock(now, seat, message.TimeMs)
+		w.reviewDirectoryLocked()
 	}
 	if seat != w.config.Owner {
 		return
 	}
 	switch message := message.(type) {
-	case *relayprotocol.Fleet:
-		w.setFleetLocked(message)
+	case *relayprotocol.DirectoryUpdate:
+		w.armDirectoryTimerLocked()
+		w.reviewDirectoryLocked()
 	case *relayprotocol.PlacementSettings:
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Proposals:
 		w.relay.HandleProposals(now, *message)
-	case *relayprotocol.View:
-		w.relay.Directory.SetView(now, message)
-	case *relayprotocol.Kernels:
-		w.applyKernelsLocked(message)
+	case *relayprotocol.Approvals:
+		w.kernels.SetApprovals(*message)
 	case *relayprotocol.Observations:
 		w.relay.HandleObservations(now, *message)
-	case *relayprotocol.DeviceKeys:
-		w.relay.SetDeviceKeys(now, *message)
 	}
 }

@@ -28,7 +28,8 @@ func (n *seatDialCounter) Dial(ctx context.Context, address string) (net.Conn, e
 	return n.Network.Dial(ctx, address)
 }
 
-// With only the last clock of its own seat, it would take every proof for too old once the log has lost 10 s.
+// With only the last clock of its own seat, it would take every proof for too old once the log has lost 10 s. And it must
+// know of revocations before the next offer.
 func TestReplicaWithoutItsSeatDialsTheOthers(t *testing.T) {
 	workertest.RunSubtestInFakeTime(t, "offer", func(t *testing.T) {
 		var networks [3]seatDialCounter
@@ -37,7 +38,8 @@ func TestReplicaWithoutItsSeatDialsTheOthers(t *testing.T) {
 		})
 		time.Sleep(5 * time.Second)
 		// Each worker has asked every seat for its epochs.
-		require.Equal(t, networks[2].dialCount.Swap(0), networks[1].dialCount.Swap(0))
+		require.EqualValues(t, 1, networks[2].dialCount.Swap(0))
+		require.Greater(t, networks[1].dialCount.Swap(0), int64(1))
 		newDevice(t).submitPaused(t, newJob(0, streamedBytes, fleet[0]), fleet[0], fleet[1:]...)
 		workertest.WaitUntil(t, "the replica has dialed", func() bool { return networks[1].dialCount.Load() > 0 })
 		require.Zero(t, networks[2].dialCount.Load())

@@ -78,7 +78,7 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
 	case message.Kind == relayprotocol.DeviceProceed:
 		w.relay.Proceed(w.getRelayTime(), submission.Subscriber)
-	case w.relay.Directory.GetSelf() == nil || isAuthorized && (w.draining || w.isCutOffLocked()) && !w.relay.HasJob(submission.RequestDigest):
+	case w.isUnavailableLocked(&submission, isAuthorized):
 		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case !isAuthorized:
 		sendDenial(d.channel, message.Tag, deviceprotocol.AnswerUnauthorized)
@@ -110,6 +110,14 @@ func (w *worker) reviewBacklogLocked() {
 		default:
 		}
 	}
+}
+
+// isUnavailableLocked reports whether the device must take submission to another relay. A stale directory neither grants nor denies it.
+func (w *worker) isUnavailableLocked(submission *relay.Submission, isAuthorized bool) bool {
+	if isAuthorized && w.relay.HasJob(submission.RequestDigest) {
+		return w.relay.Directory.GetSelf() == nil
+	}
+	return !w.relay.IsAvailable(w.getRelayTime()) || isAuthorized && (w.draining || w.isCutOffLocked())
 }
 
 // isCutOffLocked reports whether no seat is connected although all have been dialed, as in a partition.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
-	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
 	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
@@ -61,12 +60,4 @@ func (w *worker) allowsOutput(requestDigest record.Digest, output []byte) bool {
 	defer w.mutex.Unlock()
 	t := w.tasks[requestDigest]
 	return t != nil && len(output) <= w.getMaxOutputBytes(t.Request)
-}
-
-// applyKernelsLocked takes a message of the own seat.
-func (w *worker) applyKernelsLocked(message *relayprotocol.Kernels) {
-	w.config.Manifest.SetCatalog(message.Catalog)
-	w.relay.Directory.SetKernels(message)
-	w.kernels.SetApprovals(message.Approvals)
-	w.followInputLimitLocked()
 }

@@ -66,8 +66,8 @@ func (w *worker) verifyProof(message *relayprotocol.PeerMessage) bool {
 func (w *worker) applyPeerMessageLocked(peerKey record.PublicKey, message *relayprotocol.PeerMessage) {
 	switch now := w.getRelayTime(); message.Kind {
 	case relayprotocol.PeerOffer:
-		if w.carriers[w.config.Owner].wake == nil && w.relay.Directory.GetSelf() != nil {
-			w.connectRivalSeats() // The age of the run's proof needs a current log clock.
+		if w.relay.Directory.GetSelf() == nil && w.relay.NeedsRivals(now) {
+			w.connectRivalSeats() // Their directories may list this worker.
 		}
 		w.replica.HandleOffer(now, peerKey, message, !w.draining && w.canRun(message.Request))
 	case relayprotocol.PeerRelease:

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/precisetimer"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/transport"
 	"github.com/kaldmark-port/tallyport/internal/upload"
@@ -23,22 +24,27 @@ func (m *member) serveCarrier(ctx context.Context, conn *transport.Conn) {
 	case <-ctx.Done():
 		return
 	}
-	var fleet relayprotocol.Fleet
+	update := relayprotocol.DirectoryUpdate{IsFirst: true}
 	view := relayprotocol.View{View: placement.View{Seat: m.Endpoint.Worker.Owner}}
 	for owner, other := range m.fleet {
-		if fleet[owner] = []*record.Endpoint{&other.Endpoint}; !other.isListedAsDown {
+		if update.Workers = append(update.Workers, relayprotocol.WorkerState{Endpoint: other.Endpoint}); !other.isListedAsDown {
 			view.Owners[owner] = placement.OwnerView{Slots: 4, Workers: []placement.WorkerView{{Slots: 4}}}
 		}
 	}
 	_ = conn.Send(relayprotocol.KindClock, codec.Append(nil, new(relayprotocol.Clock)))
-	_ = conn.Send(relayprotocol.KindDeviceKeys, codec.Append(nil, &relayprotocol.DeviceKeys{{Name: "camera", Key: record.GetPublicKey(deviceKey)}}))
-	_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+	_ = conn.Send(relayprotocol.KindDeviceKeys, codec.Append(nil, &relayprotocol.DeviceKeys{Keys: []relayprotocol.DeviceKey{{Name: "camera", Key: record.GetPublicKey(deviceKey)}}}))
+	_ = conn.Send(relayprotocol.KindDirectory, codec.Append(nil, &update))
 	_ = conn.Send(relayprotocol.KindView, codec.Append(nil, &view))
 	if m.closesCarrier {
 		_ = conn.Flush(ctx)
 		return
 	}
 	conn.EnableKeepalive(relayprotocol.KeepaliveInterval, 0)
+	go func() {
+		for timeMs := uint64(1); precisetimer.SleepUnlessCanceled(ctx, time.Second) && conn.Err() == nil; timeMs++ {
+			_ = conn.Send(relayprotocol.KindDirectory, codec.Append(nil, &relayprotocol.DirectoryUpdate{TimeMs: timeMs}))
+		}
+	}()
 	for {
 		if _, _, err := conn.Receive(1 << 20); err != nil {
 			return

@@ -61,6 +61,9 @@ func (w *worker) performRelayEffectsLocked() {
 			for index := range effect.Votes {
 				w.recorder.RecordValue(effect.Votes[index].RequestDigest, jobtrace.VoteSubmitted, int(effect.Votes[index].Worker.Owner))
 			}
+			if watch := effect.Watch; watch != nil {
+				watch.DeviceKey = w.relay.Directory.FindDeviceKey(watch.Request.JobID.Device) // A job ends when its key is replaced.
+			}
 			w.carriers[effect.Seat].queueLocked(effect)
 		case relay.TraceBinding:
 			w.recorder.RecordValue(effect.RequestDigest, jobtrace.Bound, effect.RunCount)

@@ -26,11 +26,12 @@ func TestSuccessorPullsNoInputOfTheReplacedOwner(t *testing.T) {
 			server := transport.NewServer(current.TLSKeys[0])
 			server.Handle(seatlink.Protocol, m.serveWorker)
 			server.Handle(relayprotocol.SeatProtocol, func(ctx context.Context, conn *transport.Conn) {
-				var fleet relayprotocol.Fleet
+				var update relayprotocol.DirectoryUpdate
 				for _, owner := range []record.Owner{replacedOwner, keptOwner} {
-					fleet[owner] = []*record.Endpoint{{Worker: record.WorkerID{Owner: owner}, Address: "127.0.0.1:1", TLSKey: record.GetPublicKey(pullerKey)}}
+					endpoint := record.Endpoint{Worker: record.WorkerID{Owner: owner}, Address: "127.0.0.1:1", TLSKey: record.GetPublicKey(pullerKey)}
+					update.Workers = append(update.Workers, relayprotocol.WorkerState{Endpoint: endpoint})
 				}
-				_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+				_ = conn.Send(relayprotocol.KindDirectory, codec.Append(nil, &update))
 				conn.EnableKeepalive(relayprotocol.KeepaliveInterval, 0)
 				<-ctx.Done()
 			})

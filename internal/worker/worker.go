@@ -155,11 +155,12 @@ type worker struct {
 	// pullsPaidAt holds the uptime at which each device owner's debt for pulls will be 0.
 	pullsPaidAt [record.OwnerCount]time.Duration
 
-	relay        *relay.Relay
-	channels     map[*deviceChannel]struct{}
-	replica      *relay.Replica
-	carriers     [record.OwnerCount]carrierLink
-	fleetSources fleetSources
+	relay    *relay.Relay
+	channels map[*deviceChannel]struct{}
+	replica  *relay.Replica
+	carriers [record.OwnerCount]carrierLink
+	// directoryTimer is nil until the own seat's first update.
+	directoryTimer *time.Timer
 	// relayTimerAt is when relayTimer fires, or 0.
 	relayTimer   *time.Timer
 	relayTimerAt time.Duration

@@ -188,7 +188,7 @@ func (t *seat) flushSessions() {
 }
 
 // Follow implements carrier.Follower.
-func (n *session) Follow(queries []deviceprotocol.Query) int {
+func (n *session) Follow(queries []deviceprotocol.Query, _ []record.PublicKey) int {
 	for _, query := range queries {
 		n.subscriptions = slices.DeleteFunc(n.subscriptions, func(old *subscription) bool { return old.Tag == query.Tag })
 		if query.Request != nil {
@@ -210,7 +210,7 @@ func (*session) Close() {}
 // takeQueries models package intake, but leaves the order of the requests to the log.
 func (n *session) takeQueries(queries []deviceprotocol.Query) {
 	t := n.seat
-	n.Follow(queries)
+	n.Follow(queries, nil)
 	for _, current := range n.subscriptions {
 		if current.Request == nil || !slices.ContainsFunc(queries, func(query deviceprotocol.Query) bool { return query.Tag == current.Tag }) {
 			continue

@@ -37,9 +37,11 @@ func (s *simulation) describeMessage(message any) string {
 		add("%s(tag %d, %x, %s/%d)", kind, tag, digest[:4], request.JobID.Device.Name, request.JobID.Sequence)
 	}
 	switch message := message.(type) {
-	case *seatlink.Heartbeat, *relayprotocol.View, *relayprotocol.Observations, *relayprotocol.Kernels:
-	case *relayprotocol.Fleet:
-		add("fleet")
+	case *seatlink.Heartbeat, *relayprotocol.View, *relayprotocol.Observations, *relayprotocol.Approvals:
+	case *relayprotocol.DirectoryUpdate:
+		if len(message.Workers) > 0 {
+			add("directory(%d ms, %d workers)", message.TimeMs, len(message.Workers))
+		}
 	case chunk:
 		add("chunk(%x, %d of %d)", message.requestDigest[:4], message.endOffset, message.inputBytes)
 	case transferStatus:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kaldmark-port/tallyport/internal/codec"
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
@@ -56,7 +57,7 @@ type carrierConnection struct {
 	socket *socket
 	queue  []relay.SendToSeat
 	// isServed is true once the seat has sent anything.
-	isServed bool
+	isServed, followsDirectory bool
 }
 
 // channel is the connection of a client. digests holds its requests that lack a final answer, by tag.
@@ -112,6 +113,7 @@ func (w *worker) maintainCarrier(seat record.Owner) {
 	connection.socket = w.dialSeat(seat, carrierGreeting{w.workerHost}, func(message any) { w.applySeatMessage(seat, message) }, func() {
 		*connection = carrierConnection{socket: connection.socket}
 		w.relay.HandleDisconnect(w.getUptime(), seat)
+		w.reviewDirectory(w.getUptime())
 	}, func() { w.maintainCarrier(seat) })
 	connection.socket.enableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
 }
@@ -127,6 +129,7 @@ func (w *worker) connectRivalSeats() {
 
 func (w *worker) applySeatMessage(seat record.Owner, message any) {
 	w.carriers[seat].isServed = true
+	w.relay.HandleDirectoryMessage(w.getUptime(), seat, message.(codec.Value))
 	switch now := w.getUptime(); message := message.(type) {
 	case *deviceprotocol.AnswerBatch:
 		answers, areValid := w.simulation.restoreAnswers(*message, w.relay.FindRequest, seat != w.owner)
@@ -141,14 +144,26 @@ func (w *worker) applySeatMessage(seat record.Owner, message any) {
 		w.relay.SetPlacement(message)
 	case *relayprotocol.Clock:
 		w.relay.HandleClock(now, seat, message.TimeMs)
-	case *relayprotocol.Fleet:
-		w.relay.Directory.SetFleet(message)
-	case *relayprotocol.View:
-		w.relay.Directory.SetView(now, message)
+		w.reviewDirectory(now)
+	case *relayprotocol.DirectoryUpdate:
+		if w.reviewDirectory(now); seat == w.owner {
+			w.schedule(max(w.relay.Directory.GetOwnSeatDeadline()-now, 0), func() { w.reviewDirectory(w.getUptime()) })
+		}
 	case *relayprotocol.Observations:
 		w.relay.HandleObservations(now, *message)
-	case *relayprotocol.DeviceKeys:
-		w.relay.SetDeviceKeys(now, *message)
+	}
+}
+
+func (w *worker) reviewDirectory(now time.Duration) {
+	needsRivals := w.relay.NeedsRivals(now)
+	if needsRivals && w.relay.Directory.GetSelf() != nil {
+		w.connectRivalSeats()
+	}
+	for seat := range record.Owner(record.OwnerCount) {
+		if connection := &w.carriers[seat]; seat != w.owner && connection.isServed && connection.followsDirectory != needsRivals {
+			connection.followsDirectory = needsRivals
+			connection.socket.send(&relayprotocol.Delivery{FollowsDirectory: &needsRivals})
+		}
 	}
 }
 
@@ -211,7 +226,7 @@ func (w *worker) handleDeviceMessage(from *channel, message *relayprotocol.Devic
 		w.relay.Cancel(now, subscriber)
 	case message.Kind == relayprotocol.DeviceProceed:
 		w.relay.Proceed(now, subscriber)
-	case w.relay.Directory.GetSelf() == nil || w.isCutOff() && !w.relay.HasJob(w.simulation.consortium.Manifest.ID().Hash(&submission.Request)):
+	case w.relay.Directory.GetSelf() == nil || (!w.relay.IsAvailable(now) || w.isCutOff()) && !w.relay.HasJob(w.simulation.consortium.Manifest.ID().Hash(&submission.Request)):
 		from.socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case submission.DeviceKey == record.PublicKey{}:
 		from.sendAnswer(deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnauthorized, Tag: message.Tag})
@@ -282,7 +297,7 @@ func (w *worker) verifyProof(message *relayprotocol.PeerMessage) bool {
 func (w *worker) applyPeerMessage(key record.PublicKey, message *relayprotocol.PeerMessage) {
 	switch now := w.getUptime(); message.Kind {
 	case relayprotocol.PeerOffer:
-		if !w.carriers[w.owner].isServed && w.relay.Directory.GetSelf() != nil {
+		if w.relay.Directory.GetSelf() == nil && w.relay.NeedsRivals(now) {
 			w.connectRivalSeats()
 		}
 		w.replica.HandleOffer(now, key, message, true)
@@ -318,6 +333,9 @@ func (w *worker) performEffects() {
 		case relay.SendToPeer:
 			w.sendToPeer(&effect.Peer, &effect.Message)
 		case relay.SendToSeat:
+			if watch := effect.Watch; watch != nil {
+				watch.DeviceKey = w.relay.Directory.FindDeviceKey(watch.Request.JobID.Device)
+			}
 			w.queueDelivery(effect)
 		case relay.Feed:
 			w.startFeed(w.findTask(effect.RequestDigest), effect)

@@ -4,7 +4,7 @@
 // Invariants:
 //   - Nothing reaches the mempool that the log could call junk.
 //   - What a rival's relays propose in vain is bounded, since this seat's budget pays for it.
-//   - A relay learns only about the jobs of its own owner, and only while it is enrolled.
+//   - A relay learns only about the jobs of its own owner, and only while it and the job's device are enrolled.
 //   - While this seat is not ready, it drops deliveries without an answer. The relay's timeout covers that too.
 package carrier
 
@@ -57,7 +57,8 @@ type Config struct {
 
 // Follower returns the proofs of the jobs that one relay names. It is a deviceapi.Follower.
 type Follower interface {
-	Follow(queries []deviceprotocol.Query) (subscriptionCount int)
+	// Follow gets, the cancellations last. For each query before those, deviceKeys has the key with which the device has signed for the relay.
+	Follow(queries []deviceprotocol.Query, deviceKeys []record.PublicKey) (subscriptionCount int)
 	Close()
 }
 
@@ -96,8 +97,11 @@ type Carrier struct {
 	// mutex is taken after the lock of Config.ReadScheduler.
 	mutex sync.Mutex
 	links map[record.WorkerID]*Link // guarded by mutex
-	// fleet, view and kernels are the last that the own workers were sent. They are guarded by mutex.
-	fleet, view, kernels []byte
+	// view and approvals are the last that the own workers were sent. They are guarded by mutex.
+	view, approvals []byte
+	directory       *directory // guarded by mutex
+	// revoked is indexed by owner, and guarded by mutex. An element is nil until a link needs it.
+	revoked              [record.OwnerCount]*revokedDevices
 	observations         relay.Pool // guarded by mutex
 	isPoolFlushScheduled bool       // guarded by mutex
 }
@@ -109,8 +113,11 @@ type Link struct {
 	key    record.PublicKey
 	// clockOrigin is computeClockOrigin as of the last clock that was sent. It is guarded by Carrier.mutex.
 	clockOrigin time.Time
-	// revoked is the last that was sent. It is guarded by Carrier.mutex.
-	revoked relayprotocol.RevokedWorkers
+	// The rest is guarded by Carrier.mutex too. directory and revoked are the last that were sent, but for unsentRevocations.
+	followsDirectory  bool
+	directory         *directory
+	revoked           *revokedDevices
+	unsentRevocations [][]byte
 }
 
 func (l *Link) sendFrame(kind uint8, body []byte) {
@@ -193,8 +200,6 @@ func (c *Carrier) OpenLink(conn Conn, owner record.Owner, key record.PublicKey) 
 		if owner == c.config.Owner {
 			opened.sendFrame(relayprotocol.KindPlacementSettings, codec.Append(nil, &c.config.Placement))
 			c.sendDirectoryLocked(state, opened)
-		} else {
-			c.sendRevokedWorkersLocked(state, map[record.WorkerID]*Link{opened.worker: opened})
 		}
 	})
 	return opened
@@ -222,15 +227,18 @@ var ErrNoTokens = errors.New("the relay's owner has no tokens")
 
 // TakeDelivery returns ErrNoTokens, or an error for a delivery that no honest relay sends. The caller then closes the link.
 func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotocol.Delivery) error {
-	queries, err := listQueries(l, delivery)
+	queries, deviceKeys, err := listQueries(l, delivery)
 	if err != nil {
 		return err
 	}
-	if count := follower.Follow(queries); count > 2*relayprotocol.MaxFollowedJobs {
+	if count := follower.Follow(queries, deviceKeys); count > 2*relayprotocol.MaxFollowedJobs {
 		return fmt.Errorf("the relay follows %d jobs", count)
 	}
 	entries := c.selectEntries(delivery)
 	isRival := l.worker.Owner != c.config.Owner
+	if isRival && delivery.FollowsDirectory != nil {
+		c.setFollowing(l, *delivery.FollowsDirectory)
+	}
 	if !isRival && len(delivery.ProposalQueries) > 0 {
 		c.answerProposalQueries(l, delivery.ProposalQueries)
 	}
@@ -259,17 +267,18 @@ func countEntries(entries *payload.Payload) int {
 	return count
 }
 
-func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, _ error) {
+func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, deviceKeys []record.PublicKey, _ error) {
 	if batch := delivery.Batch; batch != nil && (batch.Relay != l.worker || batch.Key != l.key) {
-		return nil, errors.New("the batch is another relay's")
+		return nil, nil, errors.New("the batch is another relay's")
 	}
 	for index, tag := range delivery.Tags {
 		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: tag, Request: &delivery.Batch.Submissions[index].Request})
+		deviceKeys = append(deviceKeys, delivery.Batch.Submissions[index].DeviceKey)
 	}
 	for _, watch := range delivery.Watches {
-		switch {
+		switch deviceKeys = append(deviceKeys, watch.DeviceKey); {
 		case watch.Request.JobID.Device.Owner != l.worker.Owner:
-			return nil, errors.New("the watched job is another owner's")
+			return nil, nil, errors.New("the watched job is another owner's")
 		case watch.AckHeight == 0:
 			queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: watch.Tag, Request: watch.Request})
 		default:
@@ -279,7 +288,7 @@ func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []devicepro
 	for _, tag := range delivery.CanceledTags {
 		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QueryCancel, Tag: tag})
 	}
-	return queries, nil
+	return queries, deviceKeys, nil
 }
 
 // selectEntries leaves out what the log is known not to take. A vote for an unknown job stays, since its
@@ -306,7 +315,7 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 // Publish follows each commit, without the scheduler's lock.
 func (c *Carrier) Publish(result *scheduler.Result) {
 	tokenCounts := result.CarriedEntries[c.config.Owner]
-	var deviceKeys relayprotocol.DeviceKeys
+	var enrollments []*record.Enrollment
 	for _, item := range result.Records {
 		switch item := item.(type) {
 		case *record.Assignment:
@@ -315,13 +324,15 @@ func (c *Carrier) Publish(result *scheduler.Result) {
 				tokenCounts[item.Request.JobID.Device.Owner]++
 			}
 		case *record.Enrollment:
-			if item.Principal.Owner == c.config.Owner && item.Principal.Role == record.RoleDevice {
-				deviceKeys = append(deviceKeys, relayprotocol.DeviceKey{Name: item.Principal.Name, Key: item.Key})
+			if item.Principal.Role == record.RoleDevice {
+				enrollments = append(enrollments, item)
 			}
 		}
 	}
 	c.meter.returnTokens(&tokenCounts)
-	c.sendDeviceKeys(deviceKeys)
+	if len(enrollments) > 0 {
+		c.publishDeviceKeys(enrollments)
+	}
 	select {
 	case c.changed <- struct{}{}:
 	default:
@@ -332,6 +343,7 @@ func (c *Carrier) Publish(result *scheduler.Result) {
 func (c *Carrier) Disconnect() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	clear(c.revoked[:])
 	for _, l := range c.links {
 		_ = l.conn.Close()
 	}

@@ -14,10 +14,10 @@ func TestSeatThatCatchesUpSendsNoApprovals(t *testing.T) {
 	m, isReady := testconsortium.New().Manifest, false
 	c, state := New(Config{Manifest: m, IsReady: func() bool { return isReady }}), scheduler.New(m)
 	c.followKernelsLocked(state)
-	require.Nil(t, c.kernels)
+	require.Nil(t, c.approvals)
 	require.Nil(t, m.GetCatalog())
 	isReady = true
 	c.followKernelsLocked(state)
-	require.NotNil(t, c.kernels)
+	require.NotNil(t, c.approvals)
 	require.NotNil(t, m.GetCatalog())
 }

@@ -9,25 +9,60 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// sendRevokedWorkersLocked tells each rival's relay among links of changes to its owner's revoked workers, since its own seat may be down.
-func (c *Carrier) sendRevokedWorkersLocked(state *scheduler.Scheduler, links map[record.WorkerID]*Link) {
-	lists := map[record.Owner]relayprotocol.RevokedWorkers{}
-	for id, l := range links {
-		if id.Owner == c.config.Owner {
-			continue
+// This file sends the keys of devices: all of them to the own workers, and the revocations to a rival's worker that follows the directory.
+
+// maxRevocationFrames are sent to a link at once. They take under half of transport.DefaultMaxQueuedBytes.
+const maxRevocationFrames = 4
+
+// revokedDevices holds an owner's revoked devices as encoded relayprotocol.DeviceKeys, which all links share.
+type revokedDevices struct{ frames [][]byte }
+
+func encodeDeviceKeys(state *scheduler.Scheduler, keys []relayprotocol.DeviceKey) (frames [][]byte) {
+	for chunk := range slices.Chunk(keys, relayprotocol.MaxDeviceKeys) {
+		frames = append(frames, codec.Append(nil, &relayprotocol.DeviceKeys{TimeMs: state.GetClockMs(), Keys: chunk}))
+	}
+	return frames
+}
+
+func encodeAllDeviceKeys(state *scheduler.Scheduler, owner record.Owner, includesEnrolled bool) [][]byte {
+	var keys []relayprotocol.DeviceKey
+	for name, key := range state.IterateDeviceKeys(owner) {
+		if includesEnrolled || key == (record.PublicKey{}) {
+			keys = append(keys, relayprotocol.DeviceKey{Name: name, Key: key})
 		}
-		revoked, isListed := lists[id.Owner]
-		if !isListed {
-			for _, worker := range state.ListWorkers(id.Owner) {
-				if worker.TLSKey == (record.PublicKey{}) {
-					revoked = append(revoked, worker.Worker.Index)
-				}
+	}
+	return encodeDeviceKeys(state, keys)
+}
+
+// publishDeviceKeys follows a commit with these enrollments of devices. It sends the present keys, since the state may be ahead of that commit.
+func (c *Carrier) publishDeviceKeys(enrollments []*record.Enrollment) {
+	c.readState(func(state *scheduler.Scheduler) {
+		var keys []relayprotocol.DeviceKey
+		for _, enrollment := range enrollments {
+			if enrollment.Principal.Owner == c.config.Owner {
+				key, _ := state.FindPrincipalKey(enrollment.Principal)
+				keys = append(keys, relayprotocol.DeviceKey{Name: enrollment.Principal.Name, Key: key})
+			} else if enrollment.Key == (record.PublicKey{}) {
+				c.revoked[enrollment.Principal.Owner] = nil
 			}
-			lists[id.Owner] = revoked
 		}
-		if !slices.Equal(revoked, l.revoked) {
-			l.revoked = revoked
-			l.sendFrame(relayprotocol.KindRevokedWorkers, codec.Append(nil, &revoked))
+		for _, frame := range encodeDeviceKeys(state, keys) {
+			c.sendToOwnWorkersLocked(relayprotocol.KindDeviceKeys, frame)
 		}
+	})
+}
+
+// sendRevokedDevicesLocked sends a rival's worker the next frames that it lacks.
+func (c *Carrier) sendRevokedDevicesLocked(state *scheduler.Scheduler, l *Link) {
+	owner := l.worker.Owner
+	if c.revoked[owner] == nil {
+		c.revoked[owner] = &revokedDevices{encodeAllDeviceKeys(state, owner, false)}
+	}
+	if l.revoked != c.revoked[owner] {
+		l.revoked, l.unsentRevocations = c.revoked[owner], c.revoked[owner].frames
+	}
+	for range min(len(l.unsentRevocations), maxRevocationFrames) {
+		l.sendFrame(relayprotocol.KindDeviceKeys, l.unsentRevocations[0])
+		l.unsentRevocations = l.unsentRevocations[1:]
 	}
 }

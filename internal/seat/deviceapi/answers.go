@@ -97,7 +97,10 @@ func (b *answerBuilder) addEvent(current *event) {
 
 // recheckSignature ends a subscription whose key was replaced or revoked, and otherwise returns true.
 func (b *answerBuilder) recheckSignature(to *subscription) bool {
-	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount && !to.session.isFollower {
+	if to.session.isFollower {
+		return b.recheckDeviceKey(to)
+	}
+	if count := b.server.enrollmentCounts[to.query.JobID.Device.Owner].Load(); count != to.enrollmentCount {
 		to.enrollmentCount = count
 		if check := (signatureCheck{getCredential(&to.query), count}); check != b.lastCheck {
 			b.lastCheck, b.lastFailure = check, b.server.verifyQueries(&to.query)[0]
@@ -111,7 +114,7 @@ func (b *answerBuilder) recheckSignature(to *subscription) bool {
 
 func (b *answerBuilder) addFirstVerdict(to *subscription, verdict *intake.Verdict) {
 	to.authorized = verdict.Code != intake.Refused && verdict.Code != intake.Unauthorized
-	if to.authorized && !b.recheckSignature(to) {
+	if to.authorized && !to.needsKeyCheck && !b.recheckSignature(to) {
 		return
 	}
 	to.isAdmitted, to.isJobOpen = verdict.IsNew, verdict.IsOpen || verdict.Code == intake.Pending

@@ -83,6 +83,8 @@ type Config struct {
 	FetchInput func(ctx context.Context, digest record.Digest, inputBytes int) ([]byte, error)
 	// ListRelays, unless nil, returns the workers of an owner that are up. isKnown is false while the seat catches up.
 	ListRelays func(record.Owner) (relays []record.Endpoint, isKnown bool)
+	// IsStateCurrent, unless nil, is false while the log may have gone on without this seat.
+	IsStateCurrent func() bool
 	// IsJobOpen, unless nil, reports whether the applied log has request, and no outcome of it.
 	IsJobOpen func(request *record.Request) bool
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.

@@ -27,6 +27,8 @@ type subscription struct {
 	session    *session
 	query      deviceprotocol.Query
 	receivedAt time.Time
+	// deviceKey is set only for a Follower.
+	deviceKey record.PublicKey
 
 	// Guarded by Server.mutex.
 	previous, next *subscription
@@ -36,6 +38,8 @@ type subscription struct {
 
 	// Only the session's writer uses the rest, once the subscription is registered.
 	authorized, acked, ended bool
+	// needsKeyCheck is true until the first record, if the seat did not know the key of a Follower's device.
+	needsKeyCheck bool
 	// isAdmitted and isJobOpen describe the first verdict. isJobOpen ends when the seat skips heights.
 	isAdmitted, isJobOpen bool
 	enrollmentCount       uint64 // of the owner, from before the signature was checked

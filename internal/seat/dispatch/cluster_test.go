@@ -222,17 +222,17 @@ func (s *seat) start(listener net.Listener) {
 // serveDirectory sends the fleet as often as a carrier does.
 func (s *seat) serveDirectory(ctx context.Context, conn *transport.Conn) {
 	for ctx.Err() == nil && conn.Err() == nil {
-		var fleet relayprotocol.Fleet
+		update := relayprotocol.DirectoryUpdate{IsFirst: true}
 		s.ReadScheduler(func(state *scheduler.Scheduler) {
 			for owner := range record.Owner(record.OwnerCount) {
 				for _, worker := range state.ListWorkers(owner) {
-					if fleet[owner] = append(fleet[owner], nil); worker.IsDelegated {
-						fleet[owner][worker.Worker.Index] = &worker.Endpoint
+					if worker.IsDelegated {
+						update.Workers = append(update.Workers, relayprotocol.WorkerState{Endpoint: worker.Endpoint})
 					}
 				}
 			}
 		})
-		_ = conn.Send(relayprotocol.KindFleet, codec.Append(nil, &fleet))
+		_ = conn.Send(relayprotocol.KindDirectory, codec.Append(nil, &update))
 		precisetimer.SleepUnlessCanceled(ctx, carrier.DirectoryInterval)
 	}
 }

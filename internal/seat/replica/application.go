@@ -184,11 +184,17 @@ func (a *Application) FetchSnapshot(ctx context.Context) ([]byte, error) {
 	position, err := a.InstallSnapshot(snapshot)
 	if err == nil {
 		a.Logger.Info("installed a snapshot from peers", "height", snapshot.Entry.Checkpoint.Height, "size_bytes", len(snapshot.Body))
-		a.prepareFollower(&scheduler.Result{})()
-		a.Dispatcher.ResendTasks()
-		a.Carrier.Disconnect()
+		a.FollowSnapshot()
 	}
 	return position, err
+}
+
+// FollowSnapshot follows the installation of a snapshot that has skipped commits. It renews what the seat's other parts and its
+// workers otherwise learn from each commit.
+func (a *Application) FollowSnapshot() {
+	a.prepareFollower(&scheduler.Result{})()
+	a.Dispatcher.ResendTasks()
+	a.Carrier.Disconnect()
 }
 
 // InstallSnapshot replaces the state by a verified snapshot, and returns its consensus position.
