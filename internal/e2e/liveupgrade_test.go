@@ -77,6 +77,16 @@ func (d *loadedDevice) listCertificates() []string {
 	return paths
 }
 
+// requireNoStoredJob allows only the inputs of calls that restart has killed before they stored their job, and so before they returned.
+func (d *loadedDevice) requireNoStoredJob() {
+	var stored []map[string]string
+	require.NoError(d.owner.t, json.Unmarshal([]byte(d.owner.run(0, "outbox list --manifest consortium.toml --device gate --json").stdout), &stored))
+	require.LessOrEqual(d.owner.t, len(stored), (len(d.processes)-1)**upgradeConcurrency)
+	for _, job := range stored {
+		require.Equal(d.owner.t, "its request is lost or was never stored", job["reason"])
+	}
+}
+
 // waitForCertificates returns once each device has stored further ones.
 func waitForCertificates(devices ...*loadedDevice) {
 	expectedCounts := map[*loadedDevice]int{}
@@ -253,7 +263,7 @@ func (p *testPort) requireEachJobCertifiedOnce(auditor *testOwner, devices []*lo
 		last := device.processes[len(device.processes)-1]
 		require.NoError(p.t, last.Process.Signal(syscall.SIGTERM))
 		require.NoError(p.t, last.Wait())
-		require.JSONEq(p.t, "[]", device.owner.run(0, "outbox list --manifest consortium.toml --device gate --json").stdout)
+		device.requireNoStoredJob()
 		for _, process := range device.processes {
 			lines = append(lines, strings.Split(strings.TrimSpace(process.output.String()), "\n")...)
 		}
