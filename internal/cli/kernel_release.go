@@ -170,6 +170,9 @@ func newWithdrawalCommand(name, summary string, state payload.ApprovalState) *co
 		slices.SortStableFunc(kernels, func(a, b operator.Kernel) int { return cmp.Compare(b.State, a.State) })
 		for _, listed := range kernels {
 			if names = append(names, formatKernelVersion(&listed.Kernel)); names[len(names)-1] == text {
+				if listed.State == payload.NotApproved && !listed.IsPinned {
+					state = payload.NotApproved // Any other state would be an approval, and keep the version released.
+				}
 				return o.changeApproval(ctx, out, payload.Approval{Kernel: listed.Kernel, State: state, Source: listed.Source})
 			}
 		}

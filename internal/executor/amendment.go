@@ -70,6 +70,9 @@ func (e *Executor) CheckAmendment(signed *record.SignedAmendment, wallTimeMs uin
 	if next.Epoch > record.MaxEpoch {
 		return nil, fmt.Errorf("epoch is %d, above the limit of %d for a certificate file", next.Epoch, record.MaxEpoch)
 	}
+	if err := e.scheduler.CheckPinnedKernels(next); err != nil {
+		return nil, err
+	}
 	return next, nil
 }
 

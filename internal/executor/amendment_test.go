@@ -103,6 +103,21 @@ func TestInvalidAmendmentsEndNoEpochAndBlockNoOther(t *testing.T) {
 	require.True(t, l.applyPayload(0, 0, payload.EncodeAmendment(valid)).Entry.EndsEpoch())
 }
 
+func TestAmendmentGivesNoReleasedVersionOtherFiles(t *testing.T) {
+	m := testconsortium.New().Manifest
+	l := &testLog{Executor: New(m), t: t}
+	kernel := manifest.Kernel{Name: "model", Version: 1, MaxCostMs: 1000, MaxInputBytes: 1000, Digest: record.Digest{1}, MemoryMiB: 1, Vectors: []record.Digest{{2}}}
+	for owner := range record.Owner(record.Quorum) {
+		l.applyPayload(1, owner, (&payload.Payload{ApprovalChanges: []payload.ApprovalChange{{Approval: payload.Approval{Kernel: kernel, State: payload.Approved}}}}).Append(nil))
+	}
+	pinKernel := func(digest record.Digest) Step {
+		kernel.Digest = digest
+		return l.applyPayload(1, 0, payload.EncodeAmendment(testconsortium.Draft(m, func(d *manifest.Definition) { d.Kernels = append(d.Kernels, kernel) })))
+	}
+	require.False(t, pinKernel(record.Digest{2}).Entry.EndsEpoch())
+	require.True(t, pinKernel(record.Digest{1}).Entry.EndsEpoch())
+}
+
 func TestNewRulesNeedFiveProposers(t *testing.T) {
 	m := testconsortium.New().Manifest
 	l := &testLog{Executor: New(m), t: t}

@@ -40,17 +40,32 @@ func (k KernelOffers) ListDistinct() (digests []record.Digest) {
 // AddPending returns the offers with an entry for a kernel that the worker is still testing. That entry is the
 // complement of digest, which is no kernel's digest.
 func (k KernelOffers) AddPending(digest record.Digest) KernelOffers {
-	return k.Add(complementDigest(digest))
+	return k.Add(maskDigest(digest, pendingMask))
 }
 
 // ContainsPending reports whether AddPending got digest.
 func (k KernelOffers) ContainsPending(digest *record.Digest) bool {
-	return k.Contains(new(complementDigest(*digest)))
+	return k.Contains(new(maskDigest(*digest, pendingMask)))
 }
 
-func complementDigest(digest record.Digest) record.Digest {
+// AddFailed is AddPending for an approved kernel that the worker has fetched, and cannot offer.
+func (k KernelOffers) AddFailed(digest record.Digest) KernelOffers {
+	return k.Add(maskDigest(digest, failedMask))
+}
+
+// ContainsFailed reports whether AddFailed got digest.
+func (k KernelOffers) ContainsFailed(digest *record.Digest) bool {
+	return k.Contains(new(maskDigest(*digest, failedMask)))
+}
+
+// CountEntries includes the pending and the failed ones.
+func (k KernelOffers) CountEntries() int { return len(k) / digestBytes }
+
+const pendingMask, failedMask = 0xff, 0x55
+
+func maskDigest(digest record.Digest, mask byte) record.Digest {
 	for index := range digest {
-		digest[index] = ^digest[index]
+		digest[index] ^= mask
 	}
 	return digest
 }

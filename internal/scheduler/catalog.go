@@ -18,6 +18,7 @@ func (s *Scheduler) GetApprovals(owner record.Owner) (approvals []payload.Approv
 
 // BuildCatalog returns the users' kernels that can run. The default of a name is its newest version that record.Quorum
 // owners support, so that two who withhold their votes cannot stop it. Without one, it is the oldest that record.VoteQuorum support.
+// Without that too, devices take the newest, unless the catalog marks an earlier one that fewer owners have rolled back.
 func (s *Scheduler) BuildCatalog() manifest.Catalog {
 	catalog, defaults := manifest.Catalog{}, map[string]versionSupport{}
 	for index, kernel := range s.manifest.ListKernels() {
@@ -30,9 +31,40 @@ func (s *Scheduler) BuildCatalog() manifest.Catalog {
 		}
 	}
 	for index := range catalog {
-		catalog[index].IsDefault = catalog[index].Version == defaults[catalog[index].Name].version
+		entry := &catalog[index]
+		if _, found := defaults[entry.Name]; !found {
+			defaults[entry.Name] = versionSupport{version: s.findLeastOpposedVersion(catalog, entry.Name)}
+		}
+		entry.IsDefault = entry.Version == defaults[entry.Name].version
 	}
 	return catalog
+}
+
+// findLeastOpposedVersion returns the newest version of name with the fewest rollbacks, or 0 if that is the newest of all.
+func (s *Scheduler) findLeastOpposedVersion(catalog manifest.Catalog, name string) uint16 {
+	var newest, found uint16
+	minCount := record.OwnerCount
+	for _, entry := range catalog {
+		if entry.Name != name {
+			continue
+		}
+		ownerCount := 0
+		for owner := range record.Owner(record.OwnerCount) {
+			ownerCount += countTrue(s.hasRolledBack(owner, &entry.Kernel))
+		}
+		if newest = max(newest, entry.Version); ownerCount < minCount || ownerCount == minCount && entry.Version > found {
+			found, minCount = entry.Version, ownerCount
+		}
+	}
+	if found == newest {
+		return 0
+	}
+	return found
+}
+
+// hasRolledBack reports whether owner has limited kernel to the devices that pin it, or has uninstalled it.
+func (s *Scheduler) hasRolledBack(owner record.Owner, kernel *manifest.Kernel) bool {
+	return s.getApprovalState(owner, kernel) == payload.ApprovedOnRequest || slices.Contains(s.releases.withdrawn[owner], kernel.Digest)
 }
 
 type versionSupport struct {
@@ -48,10 +80,10 @@ func (v versionSupport) precedes(other versionSupport) bool {
 	return v.ownerCount >= record.Quorum || v.ownerCount >= record.VoteQuorum && (other.version == 0 || v.version < other.version)
 }
 
-// countSupporters counts the owners that offer kernel, and have not limited it to the devices that pin it.
+// countSupporters counts the owners that offer kernel, and have not rolled it back.
 func (s *Scheduler) countSupporters(kernel *manifest.Kernel) (ownerCount int) {
 	for owner := range record.Owner(record.OwnerCount) {
-		ownerCount += countTrue(s.fleet.Groups[owner].Offers(&kernel.Digest) && s.getApprovalState(owner, kernel) != payload.ApprovedOnRequest)
+		ownerCount += countTrue(s.fleet.Groups[owner].Offers(&kernel.Digest) && !s.hasRolledBack(owner, kernel))
 	}
 	return ownerCount
 }

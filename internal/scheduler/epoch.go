@@ -15,9 +15,9 @@ import (
 const departureRetryAfterMs = 5000
 
 // PrepareEpoch takes the manifest of an accepted amendment. From then on, no job of an owner that it replaces
-// is admitted. No snapshot holds that, so the caller repeats the call after Restore.
+// is admitted, and no version that it pins gets other files. No snapshot holds that, so the caller repeats the call after Restore.
 func (s *Scheduler) PrepareEpoch(next *manifest.Manifest) {
-	s.departingOwners = s.manifest.ListReplacedSeats(&next.Definition)
+	s.departingOwners, s.nextManifest = s.manifest.ListReplacedSeats(&next.Definition), next
 }
 
 // EndEpoch changes the state to that of next, and extends result, which must be that of the last Apply. It
@@ -46,7 +46,7 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 	for _, owner := range s.departingOwners {
 		s.resetOwner(owner)
 	}
-	s.highestRound, s.departingOwners = 0, nil
+	s.highestRound, s.departingOwners, s.nextManifest = 0, nil, nil
 	s.setManifest(next)
 	s.jobs.sweepRuns()
 	s.jobs.reviewChangedJobs()
@@ -66,6 +66,7 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
 	s.fleet.Groups[owner], s.releases.approvals[owner], s.jobs.outputAccounts[owner] = fleet.Group{}, nil, outputAccount{}
+	s.releases.withdrawn[owner] = nil
 	s.standing.ResetOwner(owner)
 }
 

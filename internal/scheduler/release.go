@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -17,9 +18,11 @@ import (
 // approve the same entry, and until fewer than record.VoteQuorum do. Its name and version then never get another digest.
 
 type releases struct {
-	// approvals and revisions are indexed by owner.
+	// approvals, revisions and withdrawn are indexed by owner.
 	approvals [record.OwnerCount][]payload.Approval
 	revisions [record.OwnerCount]uint32
+	// withdrawn has the digests that the owner has uninstalled, while they are pinned or any owner approves them.
+	withdrawn [record.OwnerCount][]record.Digest
 	// active and history are in the order of release. history also has those that have ended.
 	active  []manifest.Kernel
 	history []releasedVersion
@@ -31,10 +34,12 @@ type releasedVersion struct {
 	digest  record.Digest
 }
 
-func (r *releases) code(c *codec.Codec) {
+func (r *releases) code(c *codec.Codec, version uint8) {
 	for owner := range r.approvals {
 		payload.CodeApprovals(c, &r.approvals[owner])
-		c.Uint32(&r.revisions[owner])
+		if c.Uint32(&r.revisions[owner]); version > directJobsVersion {
+			codec.List(c, "withdrawn digests", &r.withdrawn[owner], math.MaxInt32, (*record.Digest).Code)
+		}
 	}
 	codec.List(c, "releases", &r.active, record.OwnerCount*payload.MaxKernelOffers, (*manifest.Kernel).CodeUserKernel)
 	codec.List(c, "released versions", &r.history, math.MaxInt32, func(released *releasedVersion, c *codec.Codec) {
@@ -89,15 +94,34 @@ func (s *Scheduler) CheckApproval(owner record.Owner, approval *payload.Approval
 // checkVersion returns an error if the name and version of kernel stand for something else.
 func (s *Scheduler) checkVersion(kernel *manifest.Kernel) error {
 	pinned, releasedDigest := s.manifest.FindLastPinnedKernel(kernel.Name, kernel.Version), s.releases.findReleasedDigest(kernel)
+	if s.nextManifest != nil {
+		pinned = cmp.Or(pinned, s.nextManifest.Definition.FindKernel(kernel.Name, kernel.Version))
+	}
 	switch {
 	case slices.ContainsFunc(s.manifest.Kernels, func(other manifest.Kernel) bool { return other.Name == kernel.Name && !other.IsUserKernel() }):
 		return fmt.Errorf("%s is the name of a built-in kernel", kernel.Name)
 	case pinned != nil && pinned.Digest != kernel.Digest || releasedDigest != nil && *releasedDigest != kernel.Digest:
 		return fmt.Errorf("kernel %s version %d has had other files; give these a new version", kernel.Name, kernel.Version)
-	case pinned != nil && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil:
+	case s.manifest.FindLastPinnedKernel(kernel.Name, kernel.Version) != nil && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil:
 		return fmt.Errorf("an amendment has retired kernel %s version %d", kernel.Name, kernel.Version)
 	}
 	return nil
+}
+
+// CheckPinnedKernels returns an error if next pins other files under the name and version of a release, even of one that has ended.
+func (s *Scheduler) CheckPinnedKernels(next *manifest.Manifest) error {
+	for index := range next.Kernels {
+		kernel := &next.Kernels[index]
+		released := s.releases.findReleasedDigest(kernel)
+		if released != nil && *released != kernel.Digest && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil {
+			return fmt.Errorf("kernel %s version %d has had other files, with the digest %s; give these a new version", kernel.Name, kernel.Version, released)
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) retainOffers(owner record.Owner) {
+	s.fleet.Groups[owner].RetainOffers(s.releases.approvals[owner])
 }
 
 func (s *Scheduler) applyApprovalChanges(block *blockState) {
@@ -115,10 +139,14 @@ func (s *Scheduler) applyApprovalChanges(block *blockState) {
 		if previous := r.findApproval(owner, &change.Kernel); previous >= 0 {
 			approvals = slices.Delete(approvals, previous, previous+1)
 		}
+		r.withdrawn[owner] = slices.DeleteFunc(r.withdrawn[owner], func(digest record.Digest) bool { return digest == change.Kernel.Digest })
 		if change.State != payload.NotApproved {
 			approvals = append(approvals, change.Approval)
+		} else {
+			r.withdrawn[owner] = append(r.withdrawn[owner], change.Kernel.Digest)
 		}
 		r.approvals[owner], r.revisions[owner] = approvals, change.Revision+1
+		s.retainOffers(owner)
 		s.addRelease(&change.Kernel)
 		s.updateReleases()
 	}
@@ -145,4 +173,14 @@ func (s *Scheduler) updateReleases() {
 		catalog = append(catalog, manifest.CatalogEntry{Kernel: kernel})
 	}
 	s.manifest = s.manifest.WithCatalog(catalog)
+	isListed := map[record.Digest]bool{}
+	for _, kernel := range s.manifest.Kernels {
+		isListed[kernel.Digest] = true
+	}
+	for _, approval := range slices.Concat(s.releases.approvals[:]...) {
+		isListed[approval.Kernel.Digest] = true
+	}
+	for owner, digests := range s.releases.withdrawn {
+		s.releases.withdrawn[owner] = slices.DeleteFunc(digests, func(digest record.Digest) bool { return !isListed[digest] })
+	}
 }

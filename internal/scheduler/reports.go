@@ -12,11 +12,11 @@ import (
 // This file applies what owners report about their workers and runs.
 
 func (s *Scheduler) applyWorkerStatuses(block *blockState) {
-	votes := &s.authors[block.Author].budget.Votes
+	votes, hasNewOffers := &s.authors[block.Author].budget.Votes, false
 	for index, status := range block.entries.WorkerStatuses {
 		if !s.GetBudget(block.Author).Votes {
 			s.openDeferral(block).WorkerStatuses = block.entries.WorkerStatuses[index:]
-			return
+			break
 		}
 		votes.ChargeUnits(budget.WorkerStatusUnits)
 		down := status.State == payload.WorkerDown
@@ -32,9 +32,13 @@ func (s *Scheduler) applyWorkerStatuses(block *blockState) {
 				s.stopWorker(w)
 				w.Endpoint = &record.Endpoint{Worker: status.Worker, Address: status.Address, TLSKey: w.Endpoint.TLSKey}
 			}
+			hasNewOffers = hasNewOffers || status.Kernels != w.Kernels
 			s.fleet.Groups[block.Author].SetStatus(w, &status)
 			s.applyDelegation(w, &status)
 		}
+	}
+	if hasNewOffers {
+		s.retainOffers(block.Author)
 	}
 }
 

@@ -47,6 +47,8 @@ type Scheduler struct {
 
 	// departingOwners are those that an accepted amendment replaces.
 	departingOwners []record.Owner
+	// nextManifest is that of PrepareEpoch, or nil.
+	nextManifest *manifest.Manifest
 
 	output output
 	// blocks and postponedVotes are empty outside Apply.

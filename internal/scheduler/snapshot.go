@@ -59,7 +59,7 @@ func (s *Scheduler) codeHeader(c *codec.Codec, version uint8) {
 	s.accounts.Code(c)
 	s.standing.Code(c)
 	s.codeOffenses(c)
-	s.releases.code(c)
+	s.releases.code(c, version)
 	s.jobs.codeOutputAccounts(c)
 	s.codeWaitingRequests(c, version)
 }
@@ -82,6 +82,9 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 		}
 		if version == directJobsVersion {
 			decodeJob = (*job).decodeWithDirectState
+			for owner := range record.Owner(record.OwnerCount) {
+				s.retainOffers(owner)
+			}
 		}
 	default:
 		c.Failf("snapshot version is %d, expected 1, %d to %d, or %d to %d", version, minEstimatesVersion, maxEstimatesVersion, minSnapshotVersion, snapshotVersion)
@@ -113,6 +116,8 @@ func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner, version uint8)
 	codeIntegers(c, &author.lastBlockMs, &s.accusations[owner].nextContradictionMs, &s.directories[owner].reservedCount, &group.LastVoteMs, &s.jobs.nextShadowsMs[owner])
 	if version == directJobsVersion {
 		skipBytes(c, 8) // The time of the next direct job.
+	} else {
+		group.RetainedOffers.Code(c)
 	}
 	s.accusations[owner].codeEvidence(c)
 	c.Bool(&group.IsSilent)

@@ -34,6 +34,8 @@ var ruleWorkloads = map[string]func(*testing.T, observer){
 	"random":              runRandomEntries,
 	"invalid-entries":     runInvalidEntries,
 	"user-kernel":         runUserKernel,
+	"rollbacks":           runRollbacks,
+	"retained-offers":     runRetainedOffers,
 	"releases":            runReleases,
 	"approval-limits":     runApprovalLimits,
 	"large-outputs":       runLargeOutputs,

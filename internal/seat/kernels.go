@@ -57,7 +57,7 @@ func (s *seat) listOwnKernels() (kernels []operator.Kernel) {
 		approvals, _ := state.GetApprovals(owner)
 		for _, offer := range offers {
 			listed := operator.Kernel{
-				Approval: payload.Approval{Kernel: offer.Kernel, State: offer.States[owner]}, CanRun: offer.CanRun, IsDefault: offer.IsDefault,
+				Approval: payload.Approval{Kernel: offer.Kernel, State: offer.States[owner]}, CanRun: offer.CanRun, IsDefault: offer.IsDefault, IsPinned: offer.IsPinned,
 				OfferingWorkerCount: offer.WorkerCounts[owner], UpWorkerCount: state.GetStatus().Owners[owner].UpWorkerCount,
 			}
 			if index := slices.IndexFunc(approvals, func(own payload.Approval) bool { return own.Kernel.Digest == offer.Digest }); index >= 0 {

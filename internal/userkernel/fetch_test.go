@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -177,6 +179,25 @@ func TestRegistryOffersExactlyTheApprovedKernels(t *testing.T) {
 	registry.SetApprovals(nil)
 	require.Eventually(t, func() bool { return registry.FindOffer(bundle.Name, 1) == nil }, testTimeout, 10*time.Millisecond)
 	require.NoDirExists(t, installedDirectory)
+}
+
+func TestRegistryReportsAnApprovedKernelWhoseVectorsFail(t *testing.T) {
+	directory := installShellKernel(t, t.TempDir()).Directory
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "vector.sh"), []byte("exit 1"), 0o644))
+	bundle := loadBundle(t, directory)
+	var hasFailed atomic.Bool
+	registry := &Registry{
+		Host: config.KernelHost{InstallDirectory: t.TempDir()}, Logger: slog.New(slog.DiscardHandler),
+		FindPin:      func(string, uint16) *manifest.Kernel { return nil },
+		ReportOffers: func(offers payload.KernelOffers) { hasFailed.Store(offers.ContainsFailed(&bundle.Digest)) },
+	}
+	registry.SetApprovals([]payload.Approval{{Kernel: bundle.Kernel, Source: writeArchiveFile(t, bundle)}})
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { registry.Serve(t.Context(), make(chan struct{})) })
+	require.Eventually(t, hasFailed.Load, testTimeout, 10*time.Millisecond)
+	registry.SetApprovals(nil)
+	require.Eventually(t, func() bool { return !hasFailed.Load() }, testTimeout, 10*time.Millisecond)
 }
 
 func FuzzVerifyArchive(f *testing.F) {

@@ -44,10 +44,12 @@ type Registry struct {
 	// FirstTestTimeout, if not zero, bounds the time for which Serve waits for the kernels' first tests.
 	FirstTestTimeout time.Duration
 
-	// mutex orders the changes of offered, whose slice is never modified, and guards firstTests.
+	// mutex orders the changes of offered, whose slice is never modified, and guards firstTests and failedDigests.
 	mutex      sync.Mutex
 	offered    atomic.Pointer[[]*Pool]
 	firstTests firstTests
+	// failedDigests are those of the kernels in InstallDirectory whose last test failed.
+	failedDigests []record.Digest
 	// approvals is nil until SetApprovals.
 	approvals atomic.Pointer[[]payload.Approval]
 }
@@ -167,6 +169,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 	defer func() {
 		r.withdrawPool(pool)
 		r.endFirstTest(firstBundle)
+		r.reportFailure(directory, false)
 	}()
 	for ; ctx.Err() == nil || reportLoaded != nil; reportLoaded = nil {
 		bundle, err := r.loadBundle(directory)
@@ -202,6 +205,7 @@ func (r *Registry) maintainKernel(ctx context.Context, directory string, reportL
 			r.Logger.Error("kernel is not offered", "directory", directory, "error", err)
 		}
 		r.endFirstTest(firstBundle)
+		r.reportFailure(directory, bundle != nil && pool == nil && !errors.Is(err, errModified) && ctx.Err() == nil)
 		switch firstBundle = nil; {
 		case pool != nil:
 			loggedError = ""
@@ -280,6 +284,24 @@ func (r *Registry) reportModification(bundle *Bundle) {
 	}
 }
 
+// reportFailure tells the log not to wait for the installed kernel in directory. It ignores any other directory.
+func (r *Registry) reportFailure(directory string, hasFailed bool) {
+	var digest record.Digest
+	if filepath.Dir(directory) != r.Host.InstallDirectory || digest.UnmarshalText([]byte(filepath.Base(directory))) != nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := slices.Index(r.failedDigests, digest); hasFailed == (index >= 0) {
+		return
+	} else if hasFailed {
+		r.failedDigests = append(r.failedDigests, digest)
+	} else {
+		r.failedDigests = slices.Delete(r.failedDigests, index, index+1)
+	}
+	r.setPoolsLocked(r.listPools())
+}
+
 // setPoolsLocked reports a kernel as pending if all its copies are modified, since they decline every run.
 func (r *Registry) setPoolsLocked(pools []*Pool) {
 	r.offered.Store(&pools)
@@ -291,7 +313,13 @@ func (r *Registry) setPoolsLocked(pools []*Pool) {
 			offers = offers.AddPending(digest)
 		}
 	}
-	r.ReportOffers(r.firstTests.addPendingOffers(offers, len(listDigests(pools))))
+	offers = r.firstTests.addPendingOffers(offers, len(listDigests(pools)))
+	for _, digest := range r.failedDigests {
+		if offers.CountEntries() < payload.MaxKernelOffers {
+			offers = offers.AddFailed(digest)
+		}
+	}
+	r.ReportOffers(offers)
 }
 
 // listDigests lists a kernel once, however many directories hold a copy of it.

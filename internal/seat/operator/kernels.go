@@ -15,7 +15,7 @@ const kernelsPath = "/v1/kernels"
 type Kernel struct {
 	payload.Approval
 	// CanRun is true if the manifest pins the version, or five owners have released it.
-	CanRun, IsDefault                  bool
+	CanRun, IsDefault, IsPinned        bool
 	OfferingWorkerCount, UpWorkerCount int
 }
 
