@@ -80,7 +80,7 @@ func (s *Scheduler) reportSkip(author record.Owner, submission *payload.Submissi
 		skip.Author, skip.JobID, skip.RequestDigest = author, submission.Request.JobID, digest
 		s.output.Skips = append(s.output.Skips, skip)
 		s.output.stats.Skips[skip.Reason]++
-		s.authors[author].budget.ChargeSkip(skip.JobID.Device.Owner)
+		s.authors[author].budget.ChargeSkip(&submission.Request)
 	}
 }
 
@@ -125,7 +125,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 
 // failRequest logs a request that cannot run, together with its outcome.
 func (s *Scheduler) failRequest(author record.Owner, request *record.Request, digest record.Digest, status record.Status) {
-	s.authors[author].budget.ChargeSkip(request.JobID.Device.Owner)
+	s.authors[author].budget.ChargeSkip(request)
 	s.output.emitRecord(&record.Assignment{Request: *request, EntrySeat: author})
 	s.output.emitOutcome(&record.Outcome{JobID: request.JobID, RequestDigest: digest, Status: status})
 }

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -224,4 +225,16 @@ func TestLogTakesTheBatchThatTheEntrySeatAdmitted(t *testing.T) {
 	}
 	require.Greater(t, len(submissions), 7*9/record.VoteQuorum, "an idle fleet takes enough jobs to fill its slots")
 	require.Empty(t, c.submit(submissions...).Skips)
+}
+
+func TestSkippedRequestCostsItsBytes(t *testing.T) {
+	measureUnits := func(parameterBytes int) int64 {
+		c := newCluster(t, 14, 4)
+		request := c.newRequest(0)
+		request.JobID.Sequence, request.Parameters = 9, strings.Repeat("p", parameterBytes)
+		result := c.applyBlocks(5000, c.newBlock(0, payload.Payload{Submissions: []payload.Submission{c.signRequest(0, request)}}))
+		require.Len(t, result.Skips, 1)
+		return c.scheduler.GetBudget(0).SpentRequestUnits
+	}
+	require.EqualValues(t, 7, measureUnits(record.MaxParametersBytes)-measureUnits(0))
 }

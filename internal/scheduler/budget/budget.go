@@ -20,6 +20,8 @@ const (
 // The prices of entries. One that has its effect costs 1 unless it is listed here.
 const (
 	IgnoredEntryUnits = 8
+	// SkippedBytesPerUnit prices the CountOptionalBytes of a request that starts no job.
+	SkippedBytesPerUnit = 32
 	// IgnoredVoteUnits and IgnoredVoteBytesPerUnit price the signature check and the output of a vote that does not count.
 	IgnoredVoteUnits        = 40
 	IgnoredVoteBytesPerUnit = 16
@@ -56,6 +58,16 @@ func ComputeLargeOutputUnits(output []byte) int {
 // ComputeIgnoredVoteUnits returns the further price of a vote with output that does not count.
 func ComputeIgnoredVoteUnits(output []byte) int {
 	return IgnoredVoteUnits + min(len(output), record.MaxOutputBytes)/IgnoredVoteBytesPerUnit
+}
+
+// CountOptionalBytes returns what the parameters, the reference, the named inputs and the seal add to the size of request.
+func CountOptionalBytes(request *record.Request) int {
+	return len(request.Parameters) + len(request.Reference) + request.NamedInputs.GetEncodedBytes() + len(request.Seal.Fields) + len(request.Seal.WrappedKeys)
+}
+
+// ComputeSkipUnits returns the further price of request if it starts no job.
+func ComputeSkipUnits(request *record.Request) int {
+	return IgnoredEntryUnits + CountOptionalBytes(request)/SkippedBytesPerUnit
 }
 
 // An entry seat that is short of budget refuses the devices of an owner whose submissions the log
@@ -108,9 +120,10 @@ func (b *Budget) AllowsRequests() bool { return b.Requests.spentUnits < RequestC
 // AllowsVotes reports whether Votes has units left.
 func (b *Budget) AllowsVotes() bool { return b.Votes.spentUnits < VoteCapacityUnits }
 
-// ChargeSkip charges for a submission of deviceOwner that started no job.
-func (b *Budget) ChargeSkip(deviceOwner record.Owner) {
-	b.Requests.ChargeUnits(IgnoredEntryUnits)
+// ChargeSkip charges for a request that started no job.
+func (b *Budget) ChargeSkip(request *record.Request) {
+	deviceOwner := request.JobID.Device.Owner
+	b.Requests.ChargeUnits(ComputeSkipUnits(request))
 	b.skipCounts[deviceOwner] = min(b.skipCounts[deviceOwner]+1, maxSkipCount)
 }
 

@@ -249,7 +249,7 @@ func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotoc
 		return nil
 	}
 	// After a dropped delivery, the later ones would be gaps and uncounted votes, which spend tokens and return none.
-	if isRival && !c.meter.takeTokens(l.worker.Owner, countEntries(entries), c.config.Clock.Now()) {
+	if isRival && !c.meter.takeTokens(l.worker.Owner, computeTokens(entries), c.config.Clock.Now()) {
 		return ErrNoTokens
 	}
 	if parsed := payload.NewUnverified(c.config.Manifest, c.config.Owner, entries); !parsed.VerifySubmissions() || !parsed.VerifyVotes() {
@@ -259,17 +259,12 @@ func (c *Carrier) TakeDelivery(l *Link, follower Follower, delivery *relayprotoc
 	return nil
 }
 
-func countEntries(entries *payload.Payload) int {
-	count := entries.CountSubmissions() + len(entries.Votes)
-	for index := range entries.RelayBatches {
-		count += len(entries.RelayBatches[index].Hedges)
-	}
-	return count
-}
-
 func listQueries(l *Link, delivery *relayprotocol.Delivery) (queries []deviceprotocol.Query, deviceKeys []record.PublicKey, _ error) {
 	if batch := delivery.Batch; batch != nil && (batch.Relay != l.worker || batch.Key != l.key) {
 		return nil, nil, errors.New("the batch is another relay's")
+	}
+	if slices.ContainsFunc(delivery.GetSubmissions(), func(submission payload.Submission) bool { return submission.Request.IsSealed() }) {
+		return nil, nil, errors.New("the batch has a sealed request, which no worker can run")
 	}
 	for index, tag := range delivery.Tags {
 		queries = append(queries, deviceprotocol.Query{Kind: deviceprotocol.QuerySubmit, Tag: tag, Request: &delivery.Batch.Submissions[index].Request})
@@ -298,7 +293,7 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 	c.config.ReadScheduler(func(state *scheduler.Scheduler) {
 		isNew := func(submission payload.Submission) bool {
 			device, _ := state.FindDevice(submission.Request.JobID.Device)
-			return submission.Request.JobID.Sequence > device.Sequence
+			return submission.DeviceKey == device.Key && submission.Request.JobID.Sequence > device.Sequence
 		}
 		if slices.ContainsFunc(delivery.GetSubmissions(), isNew) || delivery.Batch != nil && len(delivery.Batch.Hedges) > 0 {
 			entries.RelayBatches = []payload.RelayBatch{*delivery.Batch}
@@ -314,14 +309,17 @@ func (c *Carrier) selectEntries(delivery *relayprotocol.Delivery) *payload.Paylo
 
 // Publish follows each commit, without the scheduler's lock.
 func (c *Carrier) Publish(result *scheduler.Result) {
-	tokenCounts := result.CarriedEntries[c.config.Owner]
+	var tokenCounts [record.OwnerCount]float64
+	for owner, count := range result.CarriedEntries[c.config.Owner] {
+		tokenCounts[owner] = float64(count)
+	}
 	var enrollments []*record.Enrollment
 	for _, item := range result.Records {
 		switch item := item.(type) {
 		case *record.Assignment:
 			// A request that cannot run costs the budget as much as a skipped one.
 			if item.EntrySeat == c.config.Owner && len(item.Replicas) > 0 {
-				tokenCounts[item.Request.JobID.Device.Owner]++
+				tokenCounts[item.Request.JobID.Device.Owner] += computeRequestTokens(&item.Request)
 			}
 		case *record.Enrollment:
 			if item.Principal.Role == record.RoleDevice {

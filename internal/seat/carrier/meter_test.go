@@ -12,13 +12,13 @@ import (
 // The busiest owner of the whole port uses one rival seat, beside a slow log, and loses a tenth of its entries to changes of carrier.
 func TestTokensCoverTheBusiestOwnerBehindASlowLog(t *testing.T) {
 	const entriesPerSecond, step, passDuration = 4800 * (1 + record.VoteQuorum), 10 * time.Millisecond, 500 * time.Millisecond
-	const entriesPerStep = int(entriesPerSecond * step / time.Second)
+	const entriesPerStep = float64(entriesPerSecond * step / time.Second)
 	var m meter
 	start := time.Now()
 	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += step {
 		require.True(t, m.takeTokens(0, entriesPerStep, start.Add(elapsed)), "after %v", elapsed)
 		if elapsed >= passDuration {
-			m.returnTokens(&[record.OwnerCount]uint32{uint32(entriesPerStep * 9 / 10)})
+			m.returnTokens(&[record.OwnerCount]float64{entriesPerStep * 9 / 10})
 		}
 	}
 }

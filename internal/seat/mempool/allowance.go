@@ -57,7 +57,13 @@ func computeMaxUnits(entry codec.Value) int64 {
 	case *payload.WorkerStatus:
 		return budget.WorkerStatusUnits + budget.KeyCheckUnits
 	case *payload.RelayBatch:
-		return 1 + int64(len(entry.Submissions)+len(entry.Hedges))*(1+budget.IgnoredEntryUnits)
+		units := 1 + len(entry.Hedges)*(1+budget.IgnoredEntryUnits)
+		for index := range entry.Submissions {
+			units += 1 + budget.ComputeSkipUnits(&entry.Submissions[index].Request)
+		}
+		return int64(units)
+	case *Submission:
+		return int64(1 + budget.ComputeSkipUnits(&entry.Request))
 	case *record.Evidence:
 		return budget.EvidenceUnits
 	case *payload.ApprovalChange:

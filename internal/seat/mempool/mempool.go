@@ -1,6 +1,6 @@
 // Package mempool queues a seat's entries for its next blocks.
 //
-// Entries of one kind leave in the order in which they came. Nothing here is durable: devices and
+// Entries of one kind leave in the order in which they came, and relays' batches in that order for each owner. Nothing here is durable: devices and
 // workers send again whatever the log does not show.
 //
 // A payload holds only entries that this process has verified, that are no junk in its epoch, and that the
@@ -25,8 +25,6 @@ const (
 	maxQueuedReports = 1 << 18
 	// maxQueuedSubmissions is about a second of the log's highest rate.
 	maxQueuedSubmissions = 1 << 16
-	// maxQueuedRelayBatches is about as many batches as the whole port sends before they expire.
-	maxQueuedRelayBatches = 1 << 13
 )
 
 // Submission is a request whose signature the seat has verified.
@@ -123,7 +121,7 @@ func (p *Mempool) QueueSubmissions(submissions []Submission) {
 // ownVoteReserveUnits. The relay then turns to other seats.
 func (p *Mempool) QueueRelayed(relayOwner record.Owner, batches []payload.RelayBatch, votes []payload.Vote) {
 	p.applyChange(func(q *queues) {
-		q.relayBatches = appendBounded(q.relayBatches, batches, maxQueuedRelayBatches)
+		q.waitingBatches.appendBatches(batches)
 		if relayOwner == p.owner || p.computeAllowance().voteUnits-int64(len(q.votes)+len(votes))*maxVoteUnits >= ownVoteReserveUnits {
 			p.queueVotes(relayOwner, votes)
 		}

@@ -22,10 +22,12 @@ type queues struct {
 	enrollments     []payload.Enrollment
 	evidence        []record.Evidence
 	submissions     []Submission
-	relayBatches    []payload.RelayBatch
 	attestations    []payload.Attestation
 	approvalChanges []payload.ApprovalChange
 	revocations     []payload.SignedRevocation
+	// relayBatches is set only in the result of takeEntries.
+	waitingBatches batchQueues
+	relayBatches   []payload.RelayBatch
 	// largeVotes is indexed by the owner whose workers sent them.
 	largeVotes [record.OwnerCount]largeVotes
 
@@ -35,7 +37,8 @@ type queues struct {
 
 func (q *queues) hasEntries(allowed allowance) bool {
 	return allowed.voteUnits > 0 && (len(q.statuses)+len(q.votes)+len(q.declines)+len(q.inputReports) > 0 || q.hasDueLargeVotes(allowed.clockMs)) ||
-		allowed.requestUnits > 0 && len(q.evidence)+len(q.approvalChanges)+len(q.revocations)+len(q.submissions)+len(q.relayBatches) > 0 || allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
+		allowed.requestUnits > 0 && (len(q.evidence)+len(q.approvalChanges)+len(q.revocations)+len(q.submissions) > 0 || q.waitingBatches.hasBatches()) ||
+		allowed.enrollmentUnits > 0 && len(q.enrollments) > 0
 }
 
 func (q *queues) findStatus(worker record.WorkerID) int {
@@ -76,7 +79,7 @@ func (q *queues) takeEntries(allowed *allowance, maxBytes int) (taken queues, si
 	taken.evidence = takeFront(&q.evidence, payload.MaxEvidence, fitsRequests)
 	taken.approvalChanges = takeFront(&q.approvalChanges, payload.MaxApprovalChanges, fitsRequests)
 	taken.submissions = takeFront(&q.submissions, payload.MaxSubmissions, fitsRequests)
-	taken.relayBatches = takeFront(&q.relayBatches, payload.MaxRelayBatches, fitsRequests)
+	taken.relayBatches = q.waitingBatches.takeBatches(fitsRequests)
 	taken.votes = q.takeLargeVotes(taken.votes, allowed, fitsVotes)
 	allowed.voteUnits -= budget.SignatureUnits
 	allowed.requestUnits -= budget.SignatureUnits
@@ -136,7 +139,7 @@ func (q *queues) prependEntries(id record.ConsortiumID, entries *payload.Payload
 		submissions[index] = Submission{entries.Submissions[index], id.Hash(&entries.Submissions[index].Request)}
 	}
 	q.submissions = append(submissions, q.submissions...)
-	q.relayBatches = slices.Concat(entries.RelayBatches, q.relayBatches)
+	q.waitingBatches.prependBatches(entries.RelayBatches)
 	q.declines = slices.Concat(entries.Declines, q.declines)
 	q.inputReports = slices.Concat(entries.InputReports, q.inputReports)
 	q.enrollments = slices.Concat(entries.Enrollments, q.enrollments)
