@@ -84,6 +84,7 @@ func loadOrCreateCredential(directory string, m *manifest.Manifest, principal re
 func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatConfig *config.Seat) (operator.EnrollResponse, error) {
 	seatClient := newOperatorClient(seatConfig)
 	if o.createDirectory == "" {
+		o.request.SkipFormerKeys = o.csvPath != ""
 		return seatClient.Enroll(ctx, o.request)
 	}
 	principals, err := seatClient.ListPrincipals(ctx, o.request.Role)
@@ -103,7 +104,7 @@ func (o *enrollOptions) sendRequest(ctx context.Context, out *console, seatConfi
 // enrollCredentials applies --replace to a credential of --create-in only if it was never enrolled. Any other may be
 // the leaked key that the operator means to replace.
 func (o *enrollOptions) enrollCredentials(ctx context.Context, out *console, seatClient *operator.Client, revisions map[string]uint32) (operator.EnrollResponse, error) {
-	reused := operator.EnrollRequest{Role: o.request.Role}
+	reused := operator.EnrollRequest{Role: o.request.Role, SkipFormerKeys: o.csvPath != ""}
 	var created []operator.Entry
 	var markerPaths []string
 	for _, entry := range o.request.Entries {
@@ -118,6 +119,8 @@ func (o *enrollOptions) enrollCredentials(ctx context.Context, out *console, sea
 	request := o.request
 	if request.Replace && len(reused.Entries) > 0 {
 		out.logf("%s holds earlier keys of %d names, to which --replace does not apply; for new keys, use another directory", o.createDirectory, len(reused.Entries))
+	}
+	if (request.Replace || reused.SkipFormerKeys) && len(reused.Entries) > 0 {
 		var err error
 		if reusedCounts, err = seatClient.Enroll(ctx, reused); err != nil || len(markerPaths) == 0 {
 			return reusedCounts, err
@@ -130,5 +133,6 @@ func (o *enrollOptions) enrollCredentials(ctx context.Context, out *console, sea
 			err = os.RemoveAll(path)
 		}
 	}
-	return operator.EnrollResponse{Changed: counts.Changed + reusedCounts.Changed, Unchanged: counts.Unchanged + reusedCounts.Unchanged}, err
+	counts.Add(reusedCounts)
+	return counts, err
 }

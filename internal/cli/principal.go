@@ -143,6 +143,9 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 		}
 		response, err = o.sendRequest(ctx, out, seatConfig)
 	}
+	for _, name := range response.Skipped {
+		out.logf("skipped %s %s, whose row may hold a key that was revoked or replaced; give it a new key, or enroll this one with --name and --replace", o.request.Role, name)
+	}
 	if err != nil {
 		return fmt.Errorf("%w\n%d of %d entries are confirmed; repeating the command is safe", err, response.Changed+response.Unchanged, len(o.request.Entries))
 	}
@@ -150,7 +153,11 @@ func (o *enrollOptions) run(ctx context.Context, out *console, _ []string) (err 
 	if o.request.Revoke {
 		verb = "revoked"
 	}
-	out.printf("%ss of %s: %d %s, %d unchanged", o.request.Role, seatConfig.OwnerName, response.Changed, verb, response.Unchanged)
+	summary := fmt.Sprintf("%ss of %s: %d %s, %d unchanged", o.request.Role, seatConfig.OwnerName, response.Changed, verb, response.Unchanged)
+	if len(response.Skipped) > 0 {
+		summary += fmt.Sprintf(", %d skipped", len(response.Skipped))
+	}
+	out.printf("%s", summary)
 	return nil
 }
 

@@ -35,5 +35,5 @@ func (o *enrollOptions) revokeAtOtherSeats(ctx context.Context, out *console, se
 		out.logf("%s", err)
 		return response, false, nil
 	}
-	return operator.EnrollResponse(counts), true, err
+	return operator.EnrollResponse{Changed: counts.Changed, Unchanged: counts.Unchanged}, true, err
 }

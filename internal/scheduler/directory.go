@@ -23,6 +23,7 @@ type principal struct {
 	name       string
 	role       record.Role
 	revision   uint32
+	formerKeys keyFilter
 	isReserved bool
 	openWork   admission.Work
 	part       *SnapshotPart
@@ -42,12 +43,14 @@ type directory struct {
 	principals       []*principal
 	parts            []*SnapshotPart
 	devices, readers map[string]*principal
+	// formerWorkerKeys is indexed by name.
+	formerWorkerKeys map[string]keyFilter
 	// The first reservedCount principals are devices of former owners, whose job IDs must stay unique.
 	reservedCount int64
 }
 
 func newDirectory() directory {
-	return directory{devices: map[string]*principal{}, readers: map[string]*principal{}}
+	return directory{devices: map[string]*principal{}, readers: map[string]*principal{}, formerWorkerKeys: map[string]keyFilter{}}
 }
 
 func (d *directory) getIndex(role record.Role) map[string]*principal {
@@ -170,10 +173,14 @@ func (s *Scheduler) advanceRevision(target record.Principal) {
 func (s *Scheduler) enrollPrincipal(enrollment *record.Enrollment) {
 	target := enrollment.Principal
 	if target.Role == record.RoleWorker {
+		if key, known := s.findKey(target); known {
+			former := s.directories[target.Owner].formerWorkerKeys
+			former[target.Name] = former[target.Name].add(key)
+		}
 		// The holder of the previous key must not keep its runs.
 		s.stopWorker(s.fleet.Groups[target.Owner].SetKey(target, enrollment.Key))
 	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
-		found.Key = enrollment.Key
+		found.Key, found.formerKeys = enrollment.Key, found.formerKeys.add(found.Key)
 	} else {
 		s.directories[target.Owner].add(&principal{Device: Device{Key: enrollment.Key}, name: target.Name, role: target.Role})
 	}

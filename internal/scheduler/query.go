@@ -41,6 +41,17 @@ func (s *Scheduler) FindPrincipalKey(principal record.Principal) (record.PublicK
 	return s.findKey(principal)
 }
 
+// MayBeFormerKey is true for every key of principal that was revoked or replaced, and rarely for another.
+func (s *Scheduler) MayBeFormerKey(principal record.Principal, key record.PublicKey) bool {
+	var former keyFilter
+	if directory := &s.directories[principal.Owner]; principal.Role == record.RoleWorker {
+		former = directory.formerWorkerKeys[principal.Name]
+	} else if found := directory.getIndex(principal.Role)[principal.Name]; found != nil {
+		former = found.formerKeys
+	}
+	return former.add(key) == former
+}
+
 // Worker is the log's view of one worker.
 type Worker struct {
 	// Endpoint has a zero TLSKey if the worker is revoked, and no Address before its first status.

@@ -17,6 +17,7 @@ const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
 	minSnapshotVersion = directJobsVersion
+	formerKeysVersion  = 51
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -78,7 +79,7 @@ func (s *Scheduler) decode(c *codec.Codec) error {
 		s.codeHeader(c, version)
 		for owner := range record.Owner(record.OwnerCount) {
 			s.codeOwner(c, owner, version)
-			s.decodeMembers(c, owner, (*fleet.Worker).Code)
+			s.decodeMembers(c, owner, version, (*fleet.Worker).Code)
 		}
 		if version == directJobsVersion {
 			decodeJob = (*job).decodeWithDirectState
@@ -130,11 +131,11 @@ func codeWorkers(c *codec.Codec, workers *[]*fleet.Worker, codeWorker func(*flee
 }
 
 // decodeMembers reads the owner's principals and workers.
-func (s *Scheduler) decodeMembers(c *codec.Codec, owner record.Owner, codeWorker func(*fleet.Worker, *codec.Codec)) {
+func (s *Scheduler) decodeMembers(c *codec.Codec, owner record.Owner, version uint8, codeWorker func(*fleet.Worker, *codec.Codec)) {
 	var principals []*principal
 	var workers []*fleet.Worker
 	codec.List(c, "principals", &principals, math.MaxInt32, func(p **principal, c *codec.Codec) {
-		codec.Pointer(c, "principal", p, (*principal).code)
+		codec.Pointer(c, "principal", p, func(p *principal, c *codec.Codec) { p.code(c, version) })
 	})
 	codeWorkers(c, &workers, codeWorker)
 	if c.Err() != nil {
@@ -149,9 +150,28 @@ func (s *Scheduler) decodeMembers(c *codec.Codec, owner record.Owner, codeWorker
 		}
 		s.fleet.Groups[owner].AddWorker(restored)
 	}
+	s.codeFormerWorkerKeys(c, owner, version)
 }
 
-func (p *principal) code(c *codec.Codec) {
+// codeFormerWorkerKeys follows the owner's workers.
+func (s *Scheduler) codeFormerWorkerKeys(c *codec.Codec, owner record.Owner, version uint8) {
+	for _, w := range s.fleet.Groups[owner].Workers {
+		former := s.directories[owner].formerWorkerKeys[w.Name]
+		if codeFormerKeys(c, &former, w.Endpoint.TLSKey, version); c.Decoding() {
+			s.directories[owner].formerWorkerKeys[w.Name] = former
+		}
+	}
+}
+
+func codeFormerKeys(c *codec.Codec, former *keyFilter, currentKey record.PublicKey, version uint8) {
+	if version >= formerKeysVersion {
+		former.code(c)
+	} else if currentKey == (record.PublicKey{}) {
+		*former = unknownKeys
+	}
+}
+
+func (p *principal) code(c *codec.Codec, version uint8) {
 	codec.Enum(c, "role", &p.role, record.RoleDevice, record.RoleReader)
 	c.Text("principal name", &p.name, record.MaxNameBytes)
 	p.Key.Code(c)
@@ -160,6 +180,7 @@ func (p *principal) code(c *codec.Codec) {
 	if p.Sequence > 0 {
 		p.Digest.Code(c)
 	}
+	codeFormerKeys(c, &p.formerKeys, p.Key, version)
 }
 
 // codeIdentity lists the fields with which a job begins in every snapshot version.

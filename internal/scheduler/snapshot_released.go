@@ -55,7 +55,7 @@ func (s *Scheduler) decodeVersion1(c *codec.Codec) {
 		c.Int64(&accused.nextContradictionMs)
 		skipBytes(c, 8) // Assigned cost.
 		accused.codeEvidence(c)
-		s.decodeMembers(c, owner, func(w *fleet.Worker, c *codec.Codec) {
+		s.decodeMembers(c, owner, 1, func(w *fleet.Worker, c *codec.Codec) {
 			w.CodeIdentity(c)
 			skipBytes(c, record.OwnerCount*(1+8)) // Avoidance.
 		})
@@ -96,7 +96,7 @@ func (s *Scheduler) decodeWithEstimates(c *codec.Codec, version uint8) {
 		c.Int64(&s.directories[owner].reservedCount)
 		c.Bool(&s.fleet.Groups[owner].IsSilent)
 		skipBytes(c, 4*8) // Assigned cost.
-		s.decodeMembers(c, owner, func(w *fleet.Worker, c *codec.Codec) {
+		s.decodeMembers(c, owner, version, func(w *fleet.Worker, c *codec.Codec) {
 			w.CodeIdentity(c)
 			c.Uint16(&w.SlowdownPercent)
 			w.Kernels.Code(c)

@@ -59,7 +59,10 @@ func (s *Scheduler) ListSnapshotParts() []*SnapshotPart {
 			c.Length("principals", len(s.directories[owner].principals), math.MaxInt32)
 		})
 		parts = append(parts, s.directories[owner].parts...)
-		addPart(func(c *codec.Codec) { codeWorkers(c, &s.fleet.Groups[owner].Workers, (*fleet.Worker).Code) })
+		addPart(func(c *codec.Codec) {
+			codeWorkers(c, &s.fleet.Groups[owner].Workers, (*fleet.Worker).Code)
+			s.codeFormerWorkerKeys(c, owner, snapshotVersion)
+		})
 	}
 	jobs := make([]*job, 0, s.jobs.table.getCount())
 	for j := s.jobs.table.oldest; j != nil; j = j.next {
@@ -93,7 +96,7 @@ func (d *directory) assignPart() {
 	if index%partPrincipalCount == 0 {
 		d.parts = append(d.parts, NewSnapshotPart(func(c *codec.Codec) {
 			for _, listed := range d.principals[index:min(index+partPrincipalCount, len(d.principals))] {
-				listed.code(c)
+				listed.code(c, snapshotVersion)
 			}
 		}))
 	}

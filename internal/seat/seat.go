@@ -293,7 +293,7 @@ func (s *seat) runParts(ctx context.Context, listener, operatorListener net.List
 	}
 	s.deviceAPI.Register(server)
 	operatorConfig := operator.Config{
-		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals,
+		Owner: s.config.Owner, Address: s.config.OperatorAddress, Token: s.config.OperatorToken, ListPrincipals: s.listPrincipals, CheckFormerKey: s.state.CheckFormerKey,
 		Backend: operatorBackend{s.state, s.enroller, s}, ProposeAmendment: s.proposeAmendment, ListKernels: s.listOwnKernels, ApproveKernel: s.approveKernel,
 		Ledger: s.ledger, Gatherer: metrics.NewRegistry(s.takeMetricsSnapshot), StatusPage: s.statusPage, Logger: s.options.Logger,
 	}

@@ -61,8 +61,7 @@ func (c *Client) Enroll(ctx context.Context, request EnrollRequest) (total Enrol
 		if err := c.callEndpoint(ctx, http.MethodPost, enrollmentsPath, &request, &response); err != nil {
 			return total, err
 		}
-		total.Changed += response.Changed
-		total.Unchanged += response.Unchanged
+		total.Add(response)
 	}
 	return total, nil
 }

@@ -31,12 +31,21 @@ type EnrollRequest struct {
 	Revoke bool `json:"revoke,omitempty"`
 	// Replace allows a new key for a name that is enrolled or revoked.
 	Replace bool `json:"replace,omitempty"`
+	// SkipFormerKeys leaves out each entry whose name may have had its key before, and has lost it.
+	SkipFormerKeys bool `json:"skip_former_keys,omitempty"`
 }
 
 // EnrollResponse counts the entries of a request by their effect.
 type EnrollResponse struct {
 	Changed   int `json:"changed"`
 	Unchanged int `json:"unchanged"`
+	// Skipped has the names that SkipFormerKeys has left out.
+	Skipped []string `json:"skipped,omitempty"`
+}
+
+// Add includes the response to a further request.
+func (r *EnrollResponse) Add(other EnrollResponse) {
+	r.Changed, r.Unchanged, r.Skipped = r.Changed+other.Changed, r.Unchanged+other.Unchanged, append(r.Skipped, other.Skipped...)
 }
 
 func (c *Config) applyEnrollments(ctx context.Context, request *EnrollRequest) (response EnrollResponse, err error) {
@@ -46,17 +55,29 @@ func (c *Config) applyEnrollments(ctx context.Context, request *EnrollRequest) (
 	if phase := c.Backend.GetStatus().Phase; phase != PhaseReady {
 		return response, statusError{http.StatusServiceUnavailable, fmt.Errorf("seat is in phase %s; retry when it is ready", phase)}
 	}
-	enrollments := make([]record.Enrollment, len(request.Entries))
-	for index, entry := range request.Entries {
-		principal := record.Principal{Owner: c.Owner, Role: request.Role, Name: entry.Name}
-		enrollments[index] = record.Enrollment{Principal: principal, Key: entry.Key}
+	var enrollments []record.Enrollment
+	var skippedNames []string
+	checkedKeys := map[string]record.PublicKey{}
+	for _, entry := range request.Entries {
+		enrollment := record.Enrollment{Principal: record.Principal{Owner: c.Owner, Role: request.Role, Name: entry.Name}, Key: entry.Key}
+		if request.SkipFormerKeys && !request.Revoke {
+			currentKey, mayBeFormer := c.CheckFormerKey(enrollment)
+			if checkedKeys[entry.Name] = currentKey; mayBeFormer && currentKey != entry.Key {
+				skippedNames = append(skippedNames, entry.Name)
+				continue
+			}
+		}
+		enrollments = append(enrollments, enrollment)
 	}
 	changedNames := map[string]bool{}
 	err = c.Backend.Enroll(ctx, enrollments, func(enrollment record.Enrollment, currentKey record.PublicKey, known bool) error {
-		switch name := enrollment.Principal.Name; {
+		name := enrollment.Principal.Name
+		switch checkedKey, wasChecked := checkedKeys[name]; {
 		case !known && request.Revoke:
 			return fmt.Errorf("%s %s is not enrolled", request.Role, name)
 		case known && currentKey == enrollment.Key:
+		case wasChecked && currentKey != checkedKey:
+			return fmt.Errorf("the key of %s %s has changed during the request", request.Role, name)
 		case known && !request.Revoke && !request.Replace:
 			return fmt.Errorf("%s %s is revoked or has another key; re-key it with --replace (\"replace\" in JSON)", request.Role, name)
 		default:
@@ -67,7 +88,7 @@ func (c *Config) applyEnrollments(ctx context.Context, request *EnrollRequest) (
 	if err != nil {
 		return response, err
 	}
-	response = EnrollResponse{Changed: len(changedNames), Unchanged: len(enrollments) - len(changedNames)}
+	response = EnrollResponse{Changed: len(changedNames), Unchanged: len(enrollments) - len(changedNames), Skipped: skippedNames}
 	if response.Changed > 0 {
 		c.Logger.Info("enrollments are final", "role", request.Role, "count", response.Changed, "revoke", request.Revoke)
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	Gatherer prometheus.Gatherer
 	// ListPrincipals is called only while the seat is ready or stalled.
 	ListPrincipals func(record.Role) []Principal
+	// CheckFormerKey returns the principal's current key, and whether the enrollment's may be one that it has lost.
+	CheckFormerKey func(record.Enrollment) (currentKey record.PublicKey, mayBeFormer bool)
 	// ProposeAmendment is called only while the seat is ready.
 	ProposeAmendment func(context.Context, *record.SignedAmendment) error
 	// ListKernels and ApproveKernel are called only while the seat is ready.

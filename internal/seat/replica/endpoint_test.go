@@ -36,7 +36,7 @@ func startEndpoint(t *testing.T) (_ *State, startCall func(context.Context, stri
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = stored.Close() })
 	state, pool := NewState(consortium.Manifest), mempool.New(consortium.Manifest, 0, consortium.SigningKeys[0], func() {})
-	handler := operator.NewHandler(operator.Config{Token: "token", Backend: readyBackend{state, NewEnroller(state, pool, stored)}, Logger: slog.New(slog.DiscardHandler)})
+	handler := operator.NewHandler(operator.Config{Token: "token", Backend: readyBackend{state, NewEnroller(state, pool, stored)}, CheckFormerKey: state.CheckFormerKey, Logger: slog.New(slog.DiscardHandler)})
 	startCall = func(ctx context.Context, body string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/v1/enrollments", strings.NewReader(body)), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer token")
@@ -84,6 +84,22 @@ func checkConcurrentRevocation(t *testing.T, isAbandoned bool) {
 	key, known := state.GetPrincipalKey(record.Principal{Role: record.RoleDevice, Name: "camera"})
 	require.True(t, known)
 	require.Zero(t, key)
+}
+
+func TestRepeatedListDoesNotReplaceAConcurrentRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, startCall, commitPayloads := startEndpoint(t)
+		enrollment := fmt.Sprintf(`{"role":"device","replace":true,"skip_former_keys":true,"entries":[{"name":"camera","key":"%s"}]}`, record.GetPublicKey(testconsortium.DeriveKey("camera")))
+		startCall(t.Context(), enrollment)
+		commitPayloads()
+		startCall(t.Context(), `{"role":"device","revoke":true,"entries":[{"name":"camera"}]}`)
+		concurrent := startCall(t.Context(), enrollment)
+		commitPayloads()
+		require.Contains(t, concurrent.Body.String(), "has changed during the request")
+		require.Contains(t, startCall(t.Context(), enrollment).Body.String(), `"skipped":["camera"]`)
+		key, _ := state.GetPrincipalKey(record.Principal{Role: record.RoleDevice, Name: "camera"})
+		require.Zero(t, key)
+	})
 }
 
 func TestRequestThatTheLogWouldRejectInPartEnrollsNothing(t *testing.T) {

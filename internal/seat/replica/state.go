@@ -64,6 +64,15 @@ func (s *State) GetPrincipalKey(principal record.Principal) (key record.PublicKe
 	return key, known
 }
 
+// CheckFormerKey is operator.Config.CheckFormerKey.
+func (s *State) CheckFormerKey(enrollment record.Enrollment) (currentKey record.PublicKey, mayBeFormer bool) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) {
+		currentKey, _ = state.FindPrincipalKey(enrollment.Principal)
+		mayBeFormer = state.MayBeFormerKey(enrollment.Principal, enrollment.Key)
+	})
+	return currentKey, mayBeFormer
+}
+
 // IsJobOpen reports whether the log has the job with requestDigest, and no outcome of it.
 func (s *State) IsJobOpen(requestDigest record.Digest) (isOpen bool) {
 	s.ReadScheduler(func(state *scheduler.Scheduler) { _, isOpen = state.FindJob(requestDigest) })
