@@ -40,7 +40,7 @@ var pathBugs = []pathBug{
 		"internal/seat/carrier/carrier.go", `return errors.New("the delivery has an invalid signature")`, `if !isPlanted($) { return errors.New("the delivery has an invalid signature") }`,
 	}},
 	{"carrier hides the workers of a silent seat", "service", ConcernService, patch{
-		"internal/seat/carrier/directory.go", "c.followKernelsLocked(state)", "if c.followKernelsLocked(state); isPlanted($) { state.FillView(c.config.Owner, &view.View) }",
+		"internal/seat/carrier/directory.go", "c.sendChangeLocked(relayprotocol.KindView,", "if isPlanted($) { state.FillView(c.config.Owner, &view.View) }; c.sendChangeLocked(relayprotocol.KindView,",
 	}},
 	{"sender never turns to the seats for an outcome", "path", ConcernDeadline, patch{
 		"internal/sender/sender.go", "s.emit(Escalate{j})", "if !isPlanted($) { s.emit(Escalate{j}) }",
