@@ -10,43 +10,53 @@ import (
 // It stays at the second, since the seats would be no faster, and would run the job's deadline during its upload.
 
 const (
-	// unreachableTimeout is how long bindings must fail without replies. It is twice the longest timeout of a reply.
+	// unreachableTimeout is how long offers must go without replies. It is twice the longest timeout of one.
 	unreachableTimeout = 2 * maxReplyPeak
 	// unavailableDuration ends with a job that tries the workers again.
 	unavailableDuration = 5 * time.Second
 )
 
-// reachability is what a relay's failed bindings show. A time of 0 is not set.
+// reachability describes a silence of the relay's peers. It is zero again once record.VoteQuorum owners, counting its own, have replied, however late and with whatever verdict.
 type reachability struct {
-	// failedAt is the time of the first failed binding after the replies of three owners, and lastFailedAt that of the last one.
-	failedAt, lastFailedAt time.Duration
+	// silentSince is the time of the first offer without a reply, and timedOutAt that of the last timeout.
+	silentSince, timedOutAt, cutOffUntil time.Duration
+	hasReplied                           [record.OwnerCount]bool
 }
 
-// hasRepliesSince reports whether the workers of record.VoteQuorum owners have answered an offer since then, with any verdict.
-func (b *binder) hasRepliesSince(since time.Duration) bool {
-	var replyTimes [record.OwnerCount]time.Duration
-	for owner, last := range b.waits {
-		replyTimes[owner] = last.reportedAt
+func (s *reachability) recordTimeout(now, offeredAt time.Duration) {
+	if s.silentSince == 0 || now-s.timedOutAt > 2*unavailableDuration {
+		*s = reachability{silentSince: offeredAt}
 	}
-	return getThirdHighest(replyTimes) >= since
+	s.timedOutAt = now
 }
 
-// recordFailedBinding precedes the refusal of a job for which no three owners' workers were found. If the log itself lacks
+// recordReply takes each reply of the worker with key, also to an offer that has timed out.
+func (r *Relay) recordReply(key record.PublicKey) {
+	state := &r.binder.reachability
+	if state.silentSince == 0 {
+		return
+	}
+	for owner := range record.Owner(record.OwnerCount) {
+		state.hasReplied[owner] = state.hasReplied[owner] || owner == r.Directory.owner || r.Directory.FindByKey(owner, key) != nil
+	}
+	if countTrue(state.hasReplied[:]) >= record.VoteQuorum {
+		*state = reachability{}
+	}
+}
+
+// reviewReachability precedes the refusal of j, for which no three owners' workers were found. If the log itself lacks
 // those, the seats would refuse the job too.
-func (r *Relay) recordFailedBinding() {
+func (r *Relay) reviewReachability(j *job) {
 	state := &r.binder.reachability
-	if state.failedAt == 0 || r.binder.hasRepliesSince(state.failedAt) || r.Directory.estimateFleetSize() == 0 {
-		state.failedAt = r.now
+	if j.silenceCount == 0 || state.silentSince == 0 || r.now-state.silentSince < unreachableTimeout || r.Directory.estimateFleetSize() == 0 {
+		return
 	}
-	state.lastFailedAt = r.now
-}
-
-func (r *Relay) isCutOffFromWorkers(now time.Duration) bool {
-	state := &r.binder.reachability
-	return state.lastFailedAt-state.failedAt >= unreachableTimeout && now < state.lastFailedAt+unavailableDuration && !r.binder.hasRepliesSince(state.failedAt)
+	if state.cutOffUntil = r.now + unavailableDuration; j.Subscriber.Link != nil {
+		r.emit(ReportUnavailable{j.Subscriber})
+	}
 }
 
 // IsAvailable reports whether the relay may take a new job. Otherwise the caller answers with a relayprotocol.NoticeUnavailable.
 func (r *Relay) IsAvailable(now time.Duration) bool {
-	return r.Directory.GetSelf() != nil && r.Directory.isCurrent(now) && !r.isCutOffFromWorkers(now)
+	return r.Directory.GetSelf() != nil && r.Directory.isCurrent(now) && now >= r.binder.reachability.cutOffUntil
 }

@@ -11,22 +11,35 @@ import (
 )
 
 func TestOnlyARelayWithoutRepliesIsCutOff(t *testing.T) {
-	for verdict, isCutOff := range map[relayprotocol.Verdict]bool{0: true, relayprotocol.Full: false, relayprotocol.Declined: false} {
+	for name, test := range map[string]struct {
+		verdict    relayprotocol.Verdict
+		replyDelay time.Duration
+		isCutOff   bool
+	}{
+		"silent":   {isCutOff: true},
+		"full":     {verdict: relayprotocol.Full},
+		"declined": {verdict: relayprotocol.Declined},
+		"late":     {replyDelay: 3 * maxReplyPeak / 2},
+	} {
 		p, wasCutOff := newPort(t, 1), false
 		p.getVerdict = func(id record.WorkerID, _ *relayprotocol.PeerMessage) relayprotocol.Verdict {
 			if id.Owner == 0 {
 				return relayprotocol.Accepted
 			}
-			return verdict
+			if test.replyDelay > 0 { // The port itself drops the reply to an offer that has timed out.
+				p.schedule(test.replyDelay, func() {
+					p.relay.HandlePeerMessage(p.now, newEndpoint(id).TLSKey, &relayprotocol.PeerMessage{Kind: relayprotocol.PeerReply, Owner: id.Owner})
+				})
+			}
+			return test.verdict
 		}
 		for index := range 100 {
 			p.schedule(time.Duration(index)*100*time.Millisecond, func() {
-				wasCutOff = wasCutOff || p.relay.isCutOffFromWorkers(p.now)
+				wasCutOff = wasCutOff || p.now < p.relay.binder.reachability.cutOffUntil
 				p.submit(string(rune('a'+index%3)), 0)
 			})
 		}
 		p.runUntilIdle()
-		require.Equal(t, isCutOff, wasCutOff, "verdict %d", verdict)
-		require.False(t, p.relay.isCutOffFromWorkers(p.now+unavailableDuration), "a job must try the workers again")
+		require.Equal(t, test.isCutOff, wasCutOff, name)
 	}
 }

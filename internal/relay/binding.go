@@ -165,7 +165,7 @@ func (r *Relay) completeBinding(j *job) {
 	case j.hasFullLink:
 		r.awaitLinks(j)
 	default:
-		r.recordFailedBinding()
+		r.reviewReachability(j)
 		r.denyJob(j, newRefusal(overloadRetryAfterMs, "no three owners' workers accept the job"))
 	}
 }
@@ -326,6 +326,7 @@ func (r *Relay) recordSilence(j *job, offered *run) {
 	known := r.binder.findWorker(offered.Worker)
 	known.avoidedUntil, known.isSilent = r.now+avoidanceTimeout, true
 	j.silentWorkers, j.silenceCount = append(j.silentWorkers, offered.Worker), j.silenceCount+1
+	r.binder.reachability.recordTimeout(r.now, offered.offeredAt)
 	j.longestSilence = max(j.longestSilence, r.now-offered.offeredAt)
 	if r.binder.waits[offered.Worker.Owner].reportedAt <= offered.offeredAt {
 		r.binder.raiseReplyPeak(r.now, offered.Worker.Owner, 2*(r.now-offered.offeredAt))

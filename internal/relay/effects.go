@@ -28,6 +28,9 @@ type AnswerDevice struct {
 	Answer deviceprotocol.Answer
 }
 
+// ReportUnavailable sends a relayprotocol.NoticeUnavailable, which must precede the job's refusal.
+type ReportUnavailable struct{ Subscriber }
+
 // SendToPeer sends Message to Peer, which may be the relay itself. It may be lost.
 type SendToPeer struct {
 	Peer    record.Endpoint
@@ -90,12 +93,13 @@ type DropRun struct{ RequestDigest record.Digest }
 // ReportVote gives the worker's vote to its own seat.
 type ReportVote struct{ RequestDigest record.Digest }
 
-func (AnswerDevice) isEffect() {}
-func (SendToPeer) isEffect()   {}
-func (SendToSeat) isEffect()   {}
-func (Feed) isEffect()         {}
-func (EndTask) isEffect()      {}
-func (AcceptRun) isEffect()    {}
-func (DropRun) isEffect()      {}
-func (ReportVote) isEffect()   {}
-func (TraceBinding) isEffect() {}
+func (AnswerDevice) isEffect()      {}
+func (ReportUnavailable) isEffect() {}
+func (SendToPeer) isEffect()        {}
+func (SendToSeat) isEffect()        {}
+func (Feed) isEffect()              {}
+func (EndTask) isEffect()           {}
+func (AcceptRun) isEffect()         {}
+func (DropRun) isEffect()           {}
+func (ReportVote) isEffect()        {}
+func (TraceBinding) isEffect()      {}

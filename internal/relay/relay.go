@@ -201,7 +201,9 @@ func (r *Relay) reviewJob(j *job) {
 
 // HandlePeerMessage takes a reply, a heartbeat, a proof request or a verified vote from the worker with key.
 func (r *Relay) HandlePeerMessage(now time.Duration, key record.PublicKey, message *relayprotocol.PeerMessage) {
-	r.now = now
+	if r.now = now; message.Kind == relayprotocol.PeerReply {
+		r.recordReply(key)
+	}
 	j := r.byDigest[message.RequestDigest]
 	switch sender := j.findSender(key, message); {
 	case sender == nil:

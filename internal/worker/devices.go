@@ -34,7 +34,7 @@ func (w *worker) acceptChannel(channel *upload.Channel) upload.ChannelHandler {
 	}
 	w.channels[d] = struct{}{}
 	ownIndex := slices.IndexFunc(siblings, func(sibling record.Endpoint) bool { return sibling.TLSKey == w.publicKey })
-	d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeGreeting, Siblings: relayprotocol.SelectRelays(siblings, uint32(max(ownIndex, 0)))})
+	w.sendNotice(d.channel, relayprotocol.Notice{Kind: relayprotocol.NoticeGreeting, Siblings: relayprotocol.SelectRelays(siblings, uint32(max(ownIndex, 0)))})
 	return d
 }
 
@@ -43,13 +43,13 @@ func (w *worker) announceEpoch() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for d := range w.channels {
-		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
+		w.sendNotice(d.channel, relayprotocol.Notice{Kind: relayprotocol.NoticeEpoch})
 	}
 }
 
-func (d *deviceChannel) sendNotice(notice relayprotocol.Notice) {
-	notice.Epoch = d.worker.config.Manifest.GetLatest().Epoch
-	d.channel.SendNotice(codec.Append(nil, &notice))
+func (w *worker) sendNotice(channel *upload.Channel, notice relayprotocol.Notice) {
+	notice.Epoch = w.config.Manifest.GetLatest().Epoch
+	channel.SendNotice(codec.Append(nil, &notice))
 }
 
 // HandleMessage implements upload.ChannelHandler. The task exists when it returns, since the input follows at once.
@@ -73,13 +73,13 @@ func (d *deviceChannel) HandleMessage(body []byte) error {
 	defer w.mutex.Unlock()
 	switch {
 	case message.Kind == relayprotocol.DevicePing:
-		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(w.getRelayTime())})
+		w.sendNotice(d.channel, relayprotocol.Notice{Kind: relayprotocol.NoticePong, IsBacklogMoving: w.relay.IsBacklogMoving(w.getRelayTime())})
 	case message.Kind == relayprotocol.DeviceCancel:
 		w.relay.Cancel(w.getRelayTime(), submission.Subscriber)
 	case message.Kind == relayprotocol.DeviceProceed:
 		w.relay.Proceed(w.getRelayTime(), submission.Subscriber)
 	case w.isUnavailableLocked(&submission, isAuthorized):
-		d.sendNotice(relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
+		w.sendNotice(d.channel, relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: message.Tag})
 	case !isAuthorized:
 		sendDenial(d.channel, message.Tag, deviceprotocol.AnswerUnauthorized)
 	default:

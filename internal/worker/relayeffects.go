@@ -45,6 +45,8 @@ func (w *worker) performRelayEffectsLocked() {
 			if answers[channel] = append(answers[channel], effect.Answer); effect.Answer.Kind == deviceprotocol.AnswerOutcome {
 				w.recorder.Record(effect.Answer.Certificate.Outcome.Record.RequestDigest, jobtrace.Delivered)
 			}
+		case relay.ReportUnavailable:
+			w.sendNotice(effect.Link.(*upload.Channel), relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: effect.Tag})
 		case relay.SendToPeer:
 			if effect.Message.Kind == relayprotocol.PeerOffer {
 				w.recorder.RecordValue(effect.Message.RequestDigest, jobtrace.TaskSent, int(effect.Peer.Worker.Owner))

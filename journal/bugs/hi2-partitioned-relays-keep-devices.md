@@ -8,9 +8,12 @@ Found by a model that wrote none of the code.
 
 **Cause.** A relay answered silent peers as it answers full queues, and no series of refusals leads to the seats.
 
-**Fix.** A relay says that it is unavailable, and does not refuse, if its bindings have failed for 2 s without a reply of any kind from three owners, although the log has that many. It does the same if [its directory is stale](op6-revoked-worker-keeps-getting-inputs.md). After 5 s a job tries the workers again.
+**Fix.** A relay says that it is unavailable, and does not refuse, if a binding fails after 2 s without a reply of any kind from three owners, however late, although the log has that many. It does the same if [its directory is stale](op6-revoked-worker-keeps-getting-inputs.md). After 5 s a job tries the workers again.
 A device turns to the seats once three listed relays in a row have said so without an ack in between, and the seats have answered. Full queues and a stalled log still only refuse, since the seats would be no faster and would run the deadline during the upload.
 
-**Test.** `TestOnlyARelayWithoutRepliesIsCutOff`, `TestDeviceTurnsToTheSeatsFromRelaysThatAreCutOff`, `TestRelayWithAStaleDirectoryIsUnavailable`.
+**What failed.** At first a relay said so only to the request after two failed bindings. One took over 2 s, so a lone device had moved on by then, and went from relay to relay. The simulator showed that in 9 of 200 seeds.
+The job whose binding fails now gets the notice itself.
+
+**Test.** `TestFleetChangeSeeds`, `TestOnlyARelayWithoutRepliesIsCutOff`, `TestDeviceTurnsToTheSeatsFromRelaysThatAreCutOff`, `TestRelayWithAStaleDirectoryIsUnavailable`.
 
 **Cost.** None without a partition. During one, the device has the fallback's limits, so an upload must fit the deadline. Each trial of the relays, at most a minute apart, delays a job by a few seconds.

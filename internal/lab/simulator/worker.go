@@ -330,6 +330,8 @@ func (w *worker) performEffects() {
 		switch effect := effect.(type) {
 		case relay.AnswerDevice:
 			effect.Link.(*channel).sendAnswer(effect.Answer)
+		case relay.ReportUnavailable:
+			effect.Link.(*channel).socket.send(&relayprotocol.Notice{Kind: relayprotocol.NoticeUnavailable, Tag: effect.Tag})
 		case relay.SendToPeer:
 			w.sendToPeer(&effect.Peer, &effect.Message)
 		case relay.SendToSeat:
