@@ -55,6 +55,8 @@ const (
 	ConcernStanding Concern = "honest standing"
 	// ConcernService: without faults but liars and one dead seat, relays serve every honest owner promptly, and its workers are used.
 	ConcernService Concern = "service"
+	// ConcernRevocation: a few seconds after a revocation, no honest worker accepts that key, with or without its seat.
+	ConcernRevocation Concern = "a revocation holds"
 	// ConcernLeak: once the load has ended, no party keeps anything of a job.
 	ConcernLeak Concern = "bounded state"
 	// ConcernPanic: nothing panics.

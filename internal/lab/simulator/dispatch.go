@@ -174,7 +174,9 @@ func (t *seat) reconcileWorkers() {
 	now := t.simulation.now
 	for _, logged := range t.executor.GetScheduler().ListWorkers(t.owner) {
 		actual, l := payload.WorkerStatus{Worker: logged.Worker}, t.findLink(logged.Worker)
-		if l != nil && l.gapTicks <= silentTickCount {
+		if l != nil && l.worker.publicKey != logged.TLSKey {
+			l.socket.close()
+		} else if l != nil && l.gapTicks <= silentTickCount {
 			actual.Address, actual.Slots, actual.State, actual.Key = l.worker.address, uint16(l.worker.slotCount), payload.WorkerUp, l.worker.publicKey
 		}
 		last, wasQueued := t.statuses[logged.Worker]

@@ -26,9 +26,7 @@ var pathBugs = []pathBug{
 		"internal/relay/credit.go", "return c.debts[owner] < c.limit", "return isPlanted($) || c.debts[owner] < c.limit",
 	}},
 	{"replica repays a run that has voted", "path", ConcernUnloggedWork, patch{
-		"internal/relay/replica.go", "case !known.holdsCredit || known.vote != nil:", `case isPlanted($) && known.holdsCredit:
-			p.credit.repay(known.request, computePrice(known.request))
-		case !known.holdsCredit || known.vote != nil:`,
+		"internal/relay/credit.go", "case !known.holdsCredit ||", "case isPlanted($) && known.hasEnded || !known.holdsCredit ||",
 	}},
 	{"replica takes no proof from a relay", "service", ConcernService, patch{
 		"internal/relay/replica.go", "isAwaited := known != nil &&", "isAwaited := !isPlanted($) && known != nil &&",
@@ -41,6 +39,21 @@ var pathBugs = []pathBug{
 	}},
 	{"carrier hides the workers of a silent seat", "service", ConcernService, patch{
 		"internal/seat/carrier/directory.go", "c.sendChangeLocked(relayprotocol.KindView,", "if isPlanted($) { state.FillView(c.config.Owner, &view.View) }; c.sendChangeLocked(relayprotocol.KindView,",
+	}},
+	{"worker follows no rival", "fleet", ConcernService, patch{
+		"internal/relay/sources.go", "return lags ||", "if isPlanted($) { return false }; return lags ||",
+	}},
+	{"worker waits for a paused seat", "fleet", ConcernRevocation, patch{
+		"internal/relay/sources.go", "lags := getThirdHighest", "if isPlanted($) { return !r.carriers.seats[d.owner].isConnected }; lags := getThirdHighest",
+	}},
+	{"relay takes older device keys", "fleet", ConcernRevocation, patch{
+		"internal/relay/sources.go", "timeMs == knownTimeMs && seat == d.owner", "(timeMs == knownTimeMs || isPlanted($)) && seat == d.owner",
+	}},
+	{"directory takes one rival's word", "fleet", ConcernRevocation, patch{
+		"internal/relay/sources.go", "if timeMs := getThirdHighest(timesMs);", "if isPlanted($) { timesMs = [7]uint64(slices.Repeat([]uint64{slices.Max(timesMs[:])}, 7)) }; if timeMs := getThirdHighest(timesMs);",
+	}},
+	{"relay that is cut off only refuses", "fleet", ConcernService, patch{
+		"internal/relay/availability.go", "if j.silenceCount == 0 ||", "if isPlanted($) || j.silenceCount == 0 ||",
 	}},
 	{"sender never turns to the seats for an outcome", "path", ConcernDeadline, patch{
 		"internal/sender/sender.go", "s.emit(Escalate{j})", "if !isPlanted($) { s.emit(Escalate{j}) }",

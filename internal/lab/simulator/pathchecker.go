@@ -28,6 +28,7 @@ type pathChecker struct {
 	copies           map[record.Digest][]*worker
 	usages           []*usage
 	isServiceRun     bool
+	revocations      []revocation
 	longFaultEndTime time.Duration
 	hasLostInputs    [record.OwnerCount]bool
 	// accepted lists the acks and outcomes that devices have taken. The last is at acceptedHeight.

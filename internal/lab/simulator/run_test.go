@@ -34,7 +34,7 @@ var requiredCounters = []string{
 	"ComposedBlocks", "ComposedResponses", "InventedParents", "Outages", "EndedCoalitions",
 }
 
-var runs = map[string]func(uint64) Result{"seats": Run, "amendments": RunWithAmendments, "path": RunPath, "service": RunService}
+var runs = map[string]func(uint64) Result{"seats": Run, "amendments": RunWithAmendments, "path": RunPath, "service": RunService, "fleet": RunFleetChanges}
 
 // runSeeds runs count seeds on all cores, and passes their results to handleResult one at a time. It starts
 // no further seed once that has returned false.
@@ -83,6 +83,11 @@ func TestPathSeeds(t *testing.T) {
 // TestServiceSeeds runs half as many as that.
 func TestServiceSeeds(t *testing.T) {
 	checkSeeds(t, RunService, (*seedCount+31)/32, []string{"DownSeats", "VotesBehindDownSeats", "LieWithheldRuns", "LieForgedOutputs"})
+}
+
+// TestFleetChangeSeeds runs as many.
+func TestFleetChangeSeeds(t *testing.T) {
+	checkSeeds(t, RunFleetChanges, (*seedCount+31)/32, []string{"Revocations", "ReplacedWorkers", "PausedSeats", "WorkerPartitions", "LieFalseDirectories"})
 }
 
 func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCounters []string) {

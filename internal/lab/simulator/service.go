@@ -19,10 +19,15 @@ const maxRecoveryDelay = 2500 * time.Millisecond
 // RunService simulates one seed in which every honest owner must be served promptly, through its relays.
 func RunService(seed uint64) Result { return runSeed(seed, (*simulation).runService) }
 
-func (s *simulation) runService() {
+func (s *simulation) drawServiceWorkload() workloadShape {
 	shape := s.drawPathWorkload()
 	shape.minWorkerCount, shape.slotCount, shape.minUplinkRate, shape.costsMs = 2, 8, 125e6, drawElement(s, []uint32{50}, []uint32{50, 50, 200, 500})
 	shape.resubmissionProbability = 0
+	return shape
+}
+
+func (s *simulation) runService() {
+	shape := s.drawServiceWorkload()
 	// Five seats stay honest and timely.
 	faultyCount, hasOutage := record.MaxFaultyOwners, s.drawChance(0.5)
 	if hasOutage {
@@ -119,7 +124,7 @@ func (c *checker) checkWorkerUse(owner record.Owner, jobs []*loggedJob) {
 
 // checkVerdict takes the verdict of an honest worker on an honest relay's offer.
 func (c *checker) checkVerdict(w *worker, peer *record.Endpoint, verdict relayprotocol.Verdict) {
-	if c.isServiceRun && verdict != relayprotocol.Accepted && verdict != relayprotocol.Busy {
+	if c.isServiceRun && !c.isRevokedWorker(w.publicKey, 0) && verdict != relayprotocol.Accepted && verdict != relayprotocol.Busy {
 		c.addViolation(ConcernService, "%s answers an offer of %v with the verdict %d", w.label, peer.Worker, verdict)
 	}
 }

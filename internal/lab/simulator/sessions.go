@@ -21,10 +21,10 @@ const seatRetryAfterMs = 100
 
 // session is the carrier.Conn and the carrier.Follower of a relay, or the connection of a client.
 type session struct {
-	seat          *seat
-	socket        *socket
-	isRelay       bool
-	subscriptions []*subscription
+	seat             *seat
+	socket           *socket
+	isRelay, isRival bool
+	subscriptions    []*subscription
 	// The carrier iterates over a map, so its frames and closes wait for flushSessions, which has a fixed order.
 	frames    []carrierFrame
 	isClosing bool
@@ -141,7 +141,7 @@ func (t *seat) acceptRelay(opened *session, worker *workerHost) {
 		opened.socket.close()
 		return
 	}
-	opened.isRelay = true
+	opened.isRelay, opened.isRival = true, worker.owner != t.owner
 	opened.socket.enableKeepalive(relayprotocol.KeepaliveInterval, relayprotocol.SilenceTimeout)
 	opened.socket.handleClose = func() { t.carrier.RemoveLink(link) }
 	opened.socket.receive = func(message any) {
@@ -178,6 +178,9 @@ func (t *seat) flushSessions() {
 		for _, sent := range open.frames {
 			message, err := relayprotocol.DecodeFromSeat(sent.kind, sent.body)
 			requireNoError(err)
+			if update, isUpdate := message.(*relayprotocol.DirectoryUpdate); isUpdate && open.isRival && t.simulation.drawLie(t.owner, lieFalseDirectories) {
+				t.falsifyDirectory(update)
+			}
 			open.socket.transmit(message, len(sent.body), 1)
 		}
 		if open.frames = nil; open.isClosing {

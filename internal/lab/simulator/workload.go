@@ -72,11 +72,8 @@ func (s *simulation) startWorkload(shape workloadShape) *workload {
 		member.host = w.drawHost(fmt.Sprint("seat", member.index), member.owner, 1e9)
 	}
 	for owner := range record.Owner(record.OwnerCount) {
-		for index := range shape.minWorkerCount + s.random.IntN(shape.maxWorkerCount-shape.minWorkerCount+1) {
-			added := &workerHost{host: w.drawHost(fmt.Sprintf("worker%d.%d", owner, index), owner, 125e6), name: fmt.Sprint("worker", index), address: fmt.Sprintf("127.0.%d.%d:7100", owner, index+1), slotCount: shape.slotCount}
-			added.key = testconsortium.DeriveKey(added.address)
-			added.publicKey = w.enroll(record.Principal{Owner: owner, Role: record.RoleWorker, Name: added.name}, record.GetPublicKey(added.key))
-			w.workers, w.workersByKey[added.publicKey] = append(w.workers, added), added
+		for range shape.minWorkerCount + s.random.IntN(shape.maxWorkerCount-shape.minWorkerCount+1) {
+			w.addWorker(owner)
 		}
 	}
 	for _, owner := range shape.clientOwners {
@@ -86,6 +83,16 @@ func (s *simulation) startWorkload(shape workloadShape) *workload {
 		added.start()
 	}
 	return w
+}
+
+// addWorker makes the seat of owner enroll a further worker, which the caller starts.
+func (w *workload) addWorker(owner record.Owner) *workerHost {
+	index := countMatches(w.workers, func(h *workerHost) bool { return h.owner == owner })
+	added := &workerHost{host: w.drawHost(fmt.Sprintf("worker%d.%d", owner, index), owner, 125e6), name: fmt.Sprint("worker", index), address: fmt.Sprintf("127.0.%d.%d:7100", owner, index+1), slotCount: w.slotCount}
+	added.key = testconsortium.DeriveKey(added.address)
+	added.publicKey = w.enroll(record.Principal{Owner: owner, Role: record.RoleWorker, Name: added.name}, record.GetPublicKey(added.key))
+	w.workers, w.workersByKey[added.publicKey] = append(w.workers, added), added
+	return added
 }
 
 func (w *workload) drawHost(label string, owner record.Owner, bytesPerSecond time.Duration) host {
