@@ -27,4 +27,14 @@ The verifiers still accept stored direct certificates, and say what those do not
 
 **Tests.** `TestEveryCertificateIsThatOfTheLog`, `TestVerifyStatesTheLimitOfADirectCertificate`, and the summaries' tests in JavaScript and Python. `TestRestoreReadsADirectJobAndAWaitingRequest` reads a real snapshot of rules 50.
 
-**Cost.** COSTS
+**Cost.** Rules version 51, and one pass through the log for jobs whose seats are distant. This change alone, on 32 idle cores, with three alternating runs of each scenario on seed 41:
+
+| Scenario | Before | After |
+|---|---|---|
+| `distance`: 20 ms between seats, p50 / p99 in ms | 15/21, 15/21, 15/20 | 58/67, 57/66, 58/68 |
+| `distance-attacked`: honest p99 | 23, 23, 22 | 100, 85, 114 |
+| `seat-cpu`: 8,000 jobs/s, the busiest seat's µs for a job | 196, 194, 193 | 188, 187, 188 |
+| Its p50 / p99 | 43/144, 41/148, 46/164 | 33/94, 28/75, 43/202 |
+| CPU time of all three, s | 1,550, 1,544, 1,520 | 1,354, 1,316, 1,384 |
+
+So `distance` now misses its target for the p50, 55 ms, by 3 ms. The other targets of the two distant scenarios, 85 and 160 ms, are met.
