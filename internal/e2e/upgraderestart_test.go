@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/testconsortium/released"
 	"github.com/kaldmark-port/tallyport/manifest"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // restartSeats kills all seats, as a power cut does, and starts those of owners with binaryPath.
@@ -67,4 +71,15 @@ func runUpgradeWithRestarts(t *testing.T, previous, current build) {
 	p.restartSeats(executable, 1, p.owners...)
 	waitForCertificates(device)
 	p.requireEachJobCertifiedOnce(late, []*loadedDevice{device})
+}
+
+// This is the state in which OP9 left a consortium of adaefac2: every snapshot precedes the epoch's end, whose blocks are gone.
+func TestLogContinuesAfterAllSnapshotsOfItsEpochWereOverwritten(t *testing.T) {
+	u := beginAmendedTest(t, released.Fourth, released.IdleInEpoch1)
+	for owner := range record.Owner(record.OwnerCount) {
+		path := filepath.Join(u.GetDataDirectory(owner), "snapshot")
+		require.NoError(t, os.Rename(strings.Replace(path, u.Directory, filepath.Join(u.Directory, string(released.IdleInEpoch0)), 1), path))
+	}
+	require.Contains(t, u.requireSuccess("audit", "verify", u.GetDataDirectory(0)).stdout, "5 (4 certified, 1 failed, 0 open)")
+	knownbug.ExpectFailure(t, "OP9-stopped", u.PrepareUpgrade(u.ctx))
 }

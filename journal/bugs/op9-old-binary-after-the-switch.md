@@ -1,6 +1,6 @@
 # OP7, OP9: the previous binary damaged a directory after the upgrade's switch
 
-State: fixed
+State: fixed. A consortium that had already lost all its snapshots stays stopped (OP9-stopped).
 
 Found by a model that wrote none of the code. Until the last step of an upgrade, a seat's unit starts the previous binary.
 
@@ -24,3 +24,16 @@ Checking `staged.json` first, as suggested, would only have helped the next upgr
 **Tests.** `TestLiveUpgradeOfThePreviousRelease` runs 392890d and adaefac2. Its new case kills all seats after each step, with one late seat and one that starts the new binary early. Without the fix, 392890d stays in `recovering` there.
 
 **Cost.** One more snapshot on each upgraded seat's disk. A wiped seat downloads two snapshots instead of one, until the next amendment.
+
+## A consortium that has already stopped
+
+**One surviving snapshot suffices.** With the real 392890d and adaefac2, five upgraded seats overwrote theirs, and one was not restarted. Under adaefac2 all seven were then ready, and a damaged seat's ledger verified whole. [The manual](../../docs/upgrades.md#after-a-failed-upgrade-from-392890d-to-adaefac2) has the steps.
+
+**Without one, the state cannot be computed.** It depends on blocks, not only on records: workers' statuses, approvals of kernels, budgets and the clocks of commits without a height leave no record. The upgraded seats have emptied the ended epoch's WAL, and the late seat never had its last blocks.
+
+**A new base would break the promises of any port that was in use.** Five owners could sign a state that is rebuilt from the ledger, as `tallyport dev` does with all keys in one place. But a seat publishes an entry up to a second before its ledger has it.
+After the power cut, only a replay from the lost state yields those entries. Devices hold their acks and certificates, so a new base would drop acked jobs, could give a certified one a second outcome, and would make five honest seats sign a second checkpoint for those heights.
+It would also forget which files each released kernel version had.
+
+That leaves a log which was idle when it stopped. A new base would keep its jobs, but needs an offline exchange of two rounds of signatures among five rivals, without a seat to draft the amendment. That is not built.
+`TestLogContinuesAfterAllSnapshotsOfItsEpochWereOverwritten` is an expected failure, and requires that the ledger still verifies.
