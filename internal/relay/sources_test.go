@@ -122,3 +122,10 @@ func TestRelayWithAStaleDirectoryIsUnavailable(t *testing.T) {
 	}
 	require.True(t, d.NeedsRivals(d.time), "the own seat lags")
 }
+
+func TestRecoveringSeatDoesNotUndoItsOwnRevocationOfAWorker(t *testing.T) {
+	d, revoked := newDirectoryTest(), record.WorkerID{Owner: 3}
+	d.sendUpdate(5000, relayprotocol.DirectoryUpdate{Workers: []relayprotocol.WorkerState{{Endpoint: record.Endpoint{Worker: revoked}}}}, 0)
+	d.sendUpdate(2000, d.newFirstUpdate(), 0)
+	require.Nil(t, d.Directory.FindWorker(revoked))
+}

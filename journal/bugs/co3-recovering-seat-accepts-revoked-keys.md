@@ -12,6 +12,6 @@ Found by a model that wrote none of the code.
 
 **What failed.** Refusing the links until the seat is ready was rejected before it was tried. After a restart of all seats, devices would find ready seats before their relays had redialed, and take the fallback.
 
-**Test.** `TestRelayGetsNoProofWithAStaleKeyOrFromAStaleSeat`, `TestDirectoryFollowsThreeRivalsAndNeverGoesBack`, `TestDeviceRevocationNeedsThreeRivalsAndOutlastsOlderKeys`.
+**Test.** `TestRelayGetsNoProofWithAStaleKeyOrFromAStaleSeat`, `TestRecoveringSeatDoesNotUndoItsOwnRevocationOfAWorker`, `TestDeviceRevocationNeedsThreeRivalsAndOutlastsOlderKeys`.
 
 **Cost.** With three or fewer seats running, a relay returns no stored proof, and no seat lists relays. `job get` still works.

@@ -10,6 +10,6 @@ Found by a model that wrote none of the code.
 
 **Fix.** That of [OP6](op6-revoked-worker-keeps-getting-inputs.md): the workers' slots, addresses and kernels come from three rivals. A worker that has never heard its own seat asks the rivals at its first offer, so it can be a replica too.
 
-**Test.** `TestRelayWithoutItsSeatFollowsTheFleet`. `TestRelayAndReplicaWorkWithoutTheirSeats` again stops the seats without waiting for owner 1's worker to vote.
+**Test.** `TestFleetChangeSeeds`, `TestRelayWithoutItsSeatFollowsTheFleet`. `TestRelayAndReplicaWorkWithoutTheirSeats` again stops the seats without waiting for owner 1's worker to vote.
 
 **Cost.** That of OP6.

@@ -16,6 +16,6 @@ What remains: a revocation reaches the workers of a seat that has just been paus
 
 **What failed.** Sending every seat's changes to every relay at all times was rejected before it was tried: an owner that keeps changing its workers would load all seats' links.
 
-**Test.** `TestRelayWithoutItsSeatFollowsTheFleet`, `TestDirectoryFollowsThreeRivalsAndNeverGoesBack`, `TestRelayWithAStaleDirectoryIsUnavailable`.
+**Test.** `TestFleetChangeSeeds`, `TestRelayWithoutItsSeatFollowsTheFleet`, `TestDirectoryFollowsThreeRivalsAndNeverGoesBack`, `TestRelayWithAStaleDirectoryIsUnavailable`.
 
 **Cost.** One more small frame a second to each own worker. A change of the fleet sends only the changed workers. A worker that has once lost its seat keeps six more connections, as a relay with devices does.

@@ -55,7 +55,7 @@ func (s *simulation) runFleetChanges() {
 		seat.crashProcess()
 	} else {
 		s.counters["PausedSeats"]++
-		seat.host.running.pauseTime = s.now + 2*(maxRevocationDelay+loadDuration)
+		seat.running.pauseTime = s.now + 2*(maxRevocationDelay+loadDuration)
 	}
 	for _, h := range stopped {
 		if s.drawChance(0.5) {
@@ -75,7 +75,7 @@ func (s *simulation) runFleetChanges() {
 	if isCrashed {
 		seat.start()
 	}
-	s.runFor(max(seat.host.running.pauseTime-s.now, 0) + maxRevocationDelay)
+	s.runFor(max(seat.running.pauseTime-s.now, 0) + maxRevocationDelay)
 	if s.drawChance(0.5) {
 		s.counters["WorkerPartitions"]++
 		isWorker := func(h *host) bool {
@@ -110,7 +110,7 @@ func (s *simulation) revokeKey(principal record.Principal) {
 	*enrollments = slices.Delete(*enrollments, index, index+1)
 	for deadline := s.now + convergenceTimeout; s.now < deadline; s.runFor(waitingInterval) {
 		member := drawElement(s, s.listHonestNodes()...)
-		if member.process == nil || member.host.running.pauseTime > s.now {
+		if member.process == nil || member.running.pauseTime > s.now {
 			continue
 		}
 		t := member.process.application.(*seat)
