@@ -72,9 +72,9 @@ type replicaRun struct {
 	// heartbeatAt is the time of the last one.
 	heartbeatAt time.Duration
 	// holdsCredit and isHeld are true until the log has named this worker. Only the former lets the run start.
-	holdsCredit, isHeld           bool
-	isPending                     bool
-	hasAskedForProof, awaitsProof bool
+	holdsCredit, isHeld                     bool
+	isPending                               bool
+	hasAskedForProof, awaitsProof, isProven bool
 }
 
 func (known *replicaRun) getOwner() record.Owner { return known.request.JobID.Device.Owner }
@@ -301,7 +301,7 @@ func (p *Replica) HandleProof(now time.Duration, key record.PublicKey, proof *re
 	if known == nil || self == nil || !slices.Contains(replicas, *self) || !p.relay.isRecentProof(now, inclusion) || !p.confirmRun(now, known) {
 		return
 	}
-	if known.vote == nil {
+	if known.isProven = true; known.vote == nil {
 		known.expiresAt = now + outcomeTimeout
 	}
 }
@@ -325,10 +325,16 @@ func (p *Replica) confirmRun(now time.Duration, known *replicaRun) bool {
 
 // HandleRelease takes a relayprotocol.PeerRelease from the worker with key.
 func (p *Replica) HandleRelease(now time.Duration, key record.PublicKey, requestDigest record.Digest) {
-	if p.findUnlistedRun(key, requestDigest) != nil {
-		p.HandleEnd(now, requestDigest)
-		p.emit(DropRun{requestDigest})
+	if known := p.findUnlistedRun(key, requestDigest); known != nil {
+		// The log's word pays for one run, and the own seat may yet list that one.
+		known.holdsCredit = known.holdsCredit || known.isProven && key != p.relay.Directory.key
+		p.dropRun(now, requestDigest)
 	}
+}
+
+func (p *Replica) dropRun(now time.Duration, requestDigest record.Digest) {
+	p.HandleEnd(now, requestDigest)
+	p.emit(DropRun{requestDigest})
 }
 
 // HandleEnd reports that the worker's task has ended. An owner stays in debt for what an unlogged run has used.
@@ -364,7 +370,7 @@ func (p *Replica) HandleTick(now time.Duration) {
 				p.emit(ReportVote{known.requestDigest})
 			}
 		case now >= known.expiresAt:
-			p.HandleRelease(now, known.relay.TLSKey, known.requestDigest)
+			p.dropRun(now, known.requestDigest)
 		case known.holdsCredit && now-known.acceptedAt >= p.getProofRequestDelay(known):
 			p.requestProof(known)
 		}

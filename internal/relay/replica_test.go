@@ -138,6 +138,17 @@ func TestHeldRunStartsOnlyOnAFreshProofThatNamesTheWorker(t *testing.T) {
 	require.Equal(t, relayprotocol.Full, r.sendOffer(r.newOffer(1, 1, true)))
 }
 
+// A seat that lags lists the run after its release, and the worker then repeats it for nothing.
+func TestRunThatIsReleasedAfterItsProofIsCharged(t *testing.T) {
+	r := newReplicaTest(t, 1)
+	offer := r.newOffer(1, 500, true)
+	r.sendOffer(offer)
+	r.HandleProof(r.now, rivalRelay.TLSKey, r.newProof(offer, record.WorkerID{}, startTimeMs))
+	r.finishRun(offer)
+	r.HandleRelease(r.now, rivalRelay.TLSKey, offer.RequestDigest)
+	require.Equal(t, 5, r.countUnloggedRuns())
+}
+
 func TestProofIsStaleBeforeItsConfirmationIsForgotten(t *testing.T) {
 	credit, digest := newCredit(1), record.Digest{1}
 	require.Greater(t, confirmationRetention, maxProofAge)
