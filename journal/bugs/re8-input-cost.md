@@ -8,6 +8,6 @@ Found by a model that wrote none of the code. A user's kernel declared most of i
 
 **Fix.** Each job and each run gets `Manifest.ComputeCostMs` once. The slot queue, the replies, the credit, the heartbeats, the relay's timeouts, the placement policies' `cost_ms` and the SDK's stall timers use that.
 
-**Tests.** `TestInputCostFillsTheQueueAsTheRequestsCostDoes`, `TestSeatPolicyGetsTheInputCost` and `TestUnloggedRunsStayWithinTheCredit`.
+**Tests.** `TestInputCostFillsTheQueueAsTheRequestsCostDoes`, `TestSeatPolicyGetsTheInputCost`, `TestUnloggedRunsStayWithinTheCredit`, and the simulator's `TestInputCostKeepsTheThroughputInOverload`.
 
 **Cost.** A search of the kernel list for each offer and run.

@@ -109,7 +109,7 @@ func (c *client) submitJobs(d *device) {
 			if d.relayState == nil {
 				d.relayState = &sender.Device{Value: d}
 			}
-			isRelaying, j.relayed = true, &sender.Job{Value: j, InputBytes: int(j.request.InputBytes), Cost: time.Duration(j.request.CostMs) * time.Millisecond}
+			isRelaying, j.relayed = true, &sender.Job{Value: j, InputBytes: int(j.request.InputBytes), Cost: c.simulation.computeCost(&j.request)}
 			c.sender.Submit(c.getUptime(), d.relayState, j.relayed)
 		}
 	}

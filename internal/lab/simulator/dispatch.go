@@ -178,6 +178,7 @@ func (t *seat) reconcileWorkers() {
 			l.socket.close()
 		} else if l != nil && l.gapTicks <= silentTickCount {
 			actual.Address, actual.Slots, actual.State, actual.Key = l.worker.address, uint16(l.worker.slotCount), payload.WorkerUp, l.worker.publicKey
+			actual.Kernels = t.simulation.userKernel.listOffers()
 		}
 		last, wasQueued := t.statuses[logged.Worker]
 		switch isLogged := actual.State == logged.State && (actual.State == payload.WorkerDown || logged.IsDelegated); {

@@ -166,7 +166,7 @@ func (c *client) handleSeatAnswers(seat record.Owner, answers []deviceprotocol.A
 			} else {
 				c.offerInput(j)
 			}
-			c.startCollection(j, time.Duration(j.request.CostMs)*time.Millisecond+overdueInterval/2)
+			c.startCollection(j, c.simulation.computeCost(&j.request)+overdueInterval/2)
 		case answer.Kind == deviceprotocol.AnswerExtension && j.ack != nil:
 			j.addReplicas(answer.Extension.Record.Replicas)
 		case answer.Kind == deviceprotocol.AnswerOutcome && j.ack != nil:

@@ -11,7 +11,7 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// This file receives, forwards and pulls a worker's inputs. Memory is unlimited, and a transfer that precedes its task fails.
+// This file receives, forwards and pulls a worker's inputs. A transfer that precedes its task fails.
 
 const (
 	// The interval between two pulls doubles from minPullInterval, once each holder has been asked.
@@ -25,11 +25,11 @@ const (
 
 type inputState struct {
 	// input is verified. arriving is the last transfer from the device or its relay, until then.
-	input     *buffer
-	arriving  *transfer
-	noForward bool
-	feeds     []relay.Feed
-	pushes    []*push
+	input                  *buffer
+	arriving               *transfer
+	noForward, holdsMemory bool
+	feeds                  []relay.Feed
+	pushes                 []*push
 	// pulledBytes is how much of arriving had come at the last pull.
 	pullAt                 time.Duration
 	pullCount, pulledBytes int
@@ -63,6 +63,10 @@ func (w *worker) receiveChunk(connection *socket, key record.PublicKey, from *ch
 	case t == nil || from != nil && t.channel != from || arrived.endOffset > x.received.byteCount+chunkBytes:
 	case t.input != nil:
 		status.isDelivered = true
+	case !w.claimMemory(t):
+		if isTrusted { // As in package worker, only the device's owner can cause a decline.
+			w.declineTask(t)
+		}
 	default:
 		if x.received.byteCount == 0 && isTrusted {
 			w.setArrivingTransfer(t, x, key)

@@ -191,6 +191,7 @@ func (w *worker) floodOffers() {
 	if victim := w.relay.Directory.FindWorker(s.workload.floodVictim); victim != nil && s.drawLie(w.owner, lieFloodedOffers) {
 		request := s.workload.drawRequest(record.DeviceID{Owner: w.owner, Name: "invented"}, s.random.Uint64N(1<<32)+1)
 		request.CostMs = drawElement[uint32](s, 200, 1000)
+		s.userKernel.makeOfferCostly(&request)
 		w.sendFalseOffer(victim, &request)
 	}
 	// The oldest job of the owner has the proofs that have repaid the most often.
@@ -215,7 +216,7 @@ func (w *worker) sendFalseOffer(victim *record.Endpoint, request *record.Request
 		return
 	}
 	w.uploader.sendPeerMessage(victim, &offer)
-	inputBytes, cost := int(request.InputBytes), time.Duration(request.CostMs)*time.Millisecond
+	inputBytes, cost := int(request.InputBytes), s.computeCost(request)
 	w.uploader.startTransfer(victim, &transfer{requestDigest: offer.RequestDigest, inputBytes: inputBytes, source: &buffer{byteCount: inputBytes}, handleStatus: func(transferStatus) {}})
 	if s.drawChance(0.7) {
 		w.schedule(s.drawDuration(0, 2*cost+300*time.Millisecond), func() {

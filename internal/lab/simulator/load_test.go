@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -155,4 +157,25 @@ func TestRelayedLongJobsFailNoJob(t *testing.T) {
 			run.run(t)
 		})
 	}
+}
+
+func TestInputCostKeepsTheThroughputInOverload(t *testing.T) {
+	t.Parallel()
+	const from, duration = 5 * time.Second, 30 * time.Second
+	run := loadRun{slotCount: 1, costMs: 4000, inputBytes: 100_000, duration: duration, getLoad: scaleTraffic(4)}
+	expected := run.run(t).getUtilization(from, duration, allOwners...)
+	run.hasInputCost = true
+	require.InEpsilon(t, expected, run.run(t).getUtilization(from, duration, allOwners...), 0.15)
+}
+
+// A worker accepts a run without a look at its memory, and the log replaces it too late for a long job.
+func TestShortInputMemoryFailsNoJob(t *testing.T) {
+	t.Parallel()
+	_, result := loadRun{slotCount: 64, costMs: 10_000, inputBytes: 5e6, inputMemoryBytes: 64 << 20, duration: 10 * time.Second, getLoad: scaleTraffic(0.67)}.simulate()
+	var violation error
+	for _, found := range result.Violations {
+		require.Equal(t, ConcernJobFailure, found.Concern)
+		violation = fmt.Errorf("%v", found)
+	}
+	knownbug.ExpectFailure(t, "LI3", violation)
 }

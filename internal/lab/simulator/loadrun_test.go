@@ -45,6 +45,10 @@ type loadRun struct {
 	getLoad func(owner record.Owner, at time.Duration) float64
 	// costMs replaces drawLoadCostMs unless it is 0.
 	costMs uint32
+	// hasInputCost selects the user's kernel, with all but the least of costMs as its input cost.
+	hasInputCost bool
+	// inputMemoryBytes is that of each worker, or 0 for no limit.
+	inputMemoryBytes int64
 	// These replace loadWorkersPerOwner, loadClientsPerOwner and loadInputBytes unless they are 0.
 	workersPerOwner, clientsPerOwner int
 	inputBytes                       uint32
@@ -74,11 +78,10 @@ type loadReport struct {
 	stats       scheduler.Stats
 }
 
-// run fails the test if an honest owner's job fails, or any other checker finds a violation.
-func (l loadRun) run(t *testing.T) *loadReport {
+func (l loadRun) simulate() (*loadReport, Result) {
 	l.workersPerOwner, l.clientsPerOwner = cmp.Or(l.workersPerOwner, loadWorkersPerOwner), cmp.Or(l.clientsPerOwner, loadClientsPerOwner)
 	r := &loadReport{loadRun: l}
-	result := runSeed(*firstSeed, func(s *simulation) {
+	return r, runSeed(*firstSeed, func(s *simulation) {
 		r.simulation = s
 		r.startFleet()
 		for owner := range record.Owner(record.OwnerCount) {
@@ -93,6 +96,11 @@ func (l loadRun) run(t *testing.T) *loadReport {
 			r.observeLog()
 		}
 	})
+}
+
+// run fails the test if an honest owner's job fails, or any other checker finds a violation.
+func (l loadRun) run(t *testing.T) *loadReport {
+	r, result := l.simulate()
 	require.Empty(t, result.Violations)
 	t.Logf("%d jobs, %d refused, p50 %v, p99 %v, %.3f runs for each job, %d repairs, %d refusals in the log, extensions %v, suspect rows %v", len(r.workload.jobs), r.countRefusedJobs(r.listHonestOwners()...),
 		r.getPercentile(50, 0, r.listHonestOwners()...), r.getPercentile(99, 0, r.listHonestOwners()...), r.getRunsPerJob(), r.stats.Repairs, r.stats.Skips[scheduler.SkipRefused], r.stats.Extensions, r.suspectRows)
@@ -111,7 +119,11 @@ func (r *loadReport) startFleet() {
 	for owner := range record.Owner(record.OwnerCount * r.clientsPerOwner) {
 		shape.clientOwners = append(shape.clientOwners, owner%record.OwnerCount)
 	}
+	if s.inputMemoryBytes, shape.inputSizes = r.loadRun.inputMemoryBytes, []uint32{r.inputBytes}; r.hasInputCost {
+		s.userKernel = newUserKernel(uint16(uint64(r.costMs-minUserKernelCostMs) << 20 / uint64(r.inputBytes)))
+	}
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
+		s.userKernel.addTo(definition)
 		definition.LeadersPerRound = record.OwnerCount
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots, definition.Owners[index].Share = uint32(r.workersPerOwner*r.slotCount), r.shares[index]
@@ -147,6 +159,9 @@ func (r *loadReport) offerJobs(devices []*device) {
 			d, costMs := drawElement(s, devices...), cmp.Or(r.costMs, s.drawLoadCostMs())
 			s.schedule(at+s.drawDuration(0, step), func() {
 				request := record.Request{JobID: record.JobID{Device: d.id, Sequence: uint64(len(d.jobs)) + 1}, Kernel: "cold-chain", KernelVersion: 1, CostMs: costMs, InputBytes: cmp.Or(r.inputBytes, loadInputBytes)}
+				if r.hasInputCost {
+					request.Kernel, request.CostMs = userKernelName, minUserKernelCostMs
+				}
 				if len(d.jobs) > 0 {
 					request.PreviousDigest = d.jobs[len(d.jobs)-1].digest
 				}
@@ -186,7 +201,7 @@ func (r *loadReport) getPercentile(percent int, from time.Duration, owners ...re
 	for _, j := range r.workload.jobs {
 		if j.history.submittedAt >= r.startTime+from && slices.Contains(owners, j.device.id.Owner) {
 			// The simulator's runs take up to a sixteenth more than their cost.
-			latencies = append(latencies, cmp.Or(j.history.endedAt, r.now)-j.history.submittedAt-time.Duration(j.request.CostMs)*time.Millisecond*17/16)
+			latencies = append(latencies, cmp.Or(j.history.endedAt, r.now)-j.history.submittedAt-r.computeCost(&j.request)*17/16)
 		}
 	}
 	slices.Sort(latencies)
@@ -198,7 +213,7 @@ func (r *loadReport) getUtilization(from, until time.Duration, owners ...record.
 	for _, j := range r.workload.jobs {
 		if logged := r.checker.jobs.loggedByDigest[j.digest]; j.hasEnded && (logged.outcome == nil || logged.outcome.Status == record.StatusCertified) && slices.Contains(owners, j.device.id.Owner) {
 			overlap := min(j.history.endedAt, r.startTime+until) - max(logged.assignedAt, r.startTime+from)
-			utilization += float64(j.request.CostMs) / 1000 * max(overlap.Seconds(), 0) / (j.history.endedAt - logged.assignedAt + 1).Seconds()
+			utilization += r.computeCost(&j.request).Seconds() * max(overlap.Seconds(), 0) / (j.history.endedAt - logged.assignedAt + 1).Seconds()
 		}
 	}
 	return utilization * record.VoteQuorum / float64(r.getSlotCount()) / (until - from).Seconds()

@@ -28,6 +28,25 @@ var pathBugs = []pathBug{
 	{"replica repays a run that has voted", "path", ConcernUnloggedWork, patch{
 		"internal/relay/credit.go", "case !known.holdsCredit ||", "case isPlanted($) && known.hasEnded || !known.holdsCredit ||",
 	}},
+	{"replica ignores the input cost", "kernels", ConcernUnloggedWork, patch{
+		"internal/relay/replica.go", "p.byDigest[requestDigest], p.runs =", `if isPlanted($) {
+			added.cost = time.Duration(request.CostMs) * time.Millisecond
+		}
+		p.byDigest[requestDigest], p.runs =`,
+	}},
+	{"replica charges a run only until its release", "kernels", ConcernUnloggedWork, patch{
+		"internal/relay/replica.go", "known.hasEnded = true", `if isPlanted($) && known.isRunning {
+			known.isRunning, known.runTime = false, min(now-known.inputAt, known.cost)
+			defer func() { known.holdsCredit, known.charge = false, 0 }()
+		}
+		known.hasEnded = true`,
+	}},
+	{"replica charges a run at most its cost", "kernels", ConcernUnloggedWork, patch{
+		"internal/relay/credit.go", "known.isRunning, known.runTime = false,", `if isPlanted($) {
+			runTime = min(runTime, known.cost)
+		}
+		known.isRunning, known.runTime = false,`,
+	}},
 	{"replica takes no proof from a relay", "service", ConcernService, patch{
 		"internal/relay/replica.go", "isAwaited := known != nil &&", "isAwaited := !isPlanted($) && known != nil &&",
 	}},

@@ -162,8 +162,12 @@ func (c *checker) observeInput(w *worker, t *task) {
 // observeTaskEnd excuses a worker that drops an input before its seat has listed the job.
 func (c *checker) observeTaskEnd(w *worker, t *task) {
 	if !t.isListed {
-		c.copies[t.RequestDigest] = slices.DeleteFunc(c.copies[t.RequestDigest], func(holder *worker) bool { return holder == w })
+		c.removeCopy(w, t)
 	}
+}
+
+func (c *checker) removeCopy(w *worker, t *task) {
+	c.copies[t.RequestDigest] = slices.DeleteFunc(c.copies[t.RequestDigest], func(holder *worker) bool { return holder == w })
 }
 
 func (l *loggedJob) hasWorker(key record.PublicKey) bool {
@@ -224,7 +228,7 @@ func (c *checker) checkUnloggedWork() {
 	unlogged, earned, maxCosts, paid := map[account]time.Duration{}, map[account]time.Duration{}, map[account]time.Duration{}, map[naming]time.Duration{}
 	for _, used := range c.usages {
 		w, request := used.worker, used.task.Request
-		key, run, cost := account{w, request.JobID.Device.Owner}, naming{w, used.task.RequestDigest}, time.Duration(request.CostMs)*time.Millisecond
+		key, run, cost := account{w, request.JobID.Device.Owner}, naming{w, used.task.RequestDigest}, c.simulation.computeRunTime(request)
 		// A slow worker's time is not the owner's gain.
 		duration, coveredDuration := min(used.duration, cost), time.Duration(0)
 		if c.jobs.loggedByDigest[run.digest].hasReplica(w.publicKey) {
@@ -235,14 +239,19 @@ func (c *checker) checkUnloggedWork() {
 	for _, logged := range c.jobs.loggedInOrder {
 		for key := range unlogged {
 			if request := &logged.getAssignment().Request; key.owner == request.JobID.Device.Owner && logged.hasReplica(key.worker.publicKey) {
-				earned[key] += (time.Duration(request.CostMs)*time.Millisecond + time.Duration(request.InputBytes)*pricePerInputByte) / earningDivisor
+				earned[key] += (c.simulation.computeCost(request) + time.Duration(request.InputBytes)*pricePerInputByte) / earningDivisor
 			}
 		}
 	}
 	for _, used := range c.usages {
 		key := account{used.worker, used.task.Request.JobID.Device.Owner}
 		credit := time.Duration(key.worker.slotCount) * creditPerSlot
-		if limit := credit + maxCosts[key] + earned[key]; unlogged[key] > limit {
+		limit := credit + maxCosts[key] + earned[key]
+		if kernel := c.simulation.userKernel; kernel != nil && kernel.hasSlowOffers {
+			// A run's excess shows only at its end, and stops the accepted ones at twice the credit.
+			limit += credit + time.Duration(key.worker.slotCount)*slowRunTime
+		}
+		if unlogged[key] > limit {
 			c.addViolation(ConcernUnloggedWork, "%s ran %v for owner %d outside the log, and the limit is %v", key.worker.label, unlogged[key], key.owner, limit)
 		} else if unlogged[key] > credit/2 {
 			c.simulation.counters["SpentCredits"]++

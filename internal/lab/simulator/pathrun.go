@@ -35,6 +35,7 @@ func (s *simulation) startPathRun(faultyCount int, shape workloadShape) *faultIn
 	}
 	s.consortium = testconsortium.New(func(definition *manifest.Definition) {
 		definition.LeadersPerRound, definition.SnapshotIntervalMs = record.OwnerCount, 2000
+		s.userKernel.addTo(definition)
 		for index := range definition.Owners {
 			definition.Owners[index].ContractedSlots = uint32(shape.maxWorkerCount * shape.slotCount)
 		}

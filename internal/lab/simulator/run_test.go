@@ -34,7 +34,7 @@ var requiredCounters = []string{
 	"ComposedBlocks", "ComposedResponses", "InventedParents", "Outages", "EndedCoalitions",
 }
 
-var runs = map[string]func(uint64) Result{"seats": Run, "amendments": RunWithAmendments, "path": RunPath, "service": RunService, "fleet": RunFleetChanges}
+var runs = map[string]func(uint64) Result{"seats": Run, "amendments": RunWithAmendments, "path": RunPath, "service": RunService, "fleet": RunFleetChanges, "kernels": RunKernels}
 
 // runSeeds runs count seeds on all cores, and passes their results to handleResult one at a time. It starts
 // no further seed once that has returned false.
@@ -88,6 +88,11 @@ func TestServiceSeeds(t *testing.T) {
 // TestFleetChangeSeeds runs as many.
 func TestFleetChangeSeeds(t *testing.T) {
 	checkSeeds(t, RunFleetChanges, (*seedCount+31)/32, []string{"Revocations", "ReplacedWorkers", "PausedSeats", "WorkerPartitions", "LieFalseDirectories"})
+}
+
+// TestKernelSeeds runs as many as TestPathSeeds.
+func TestKernelSeeds(t *testing.T) {
+	checkSeeds(t, RunKernels, (*seedCount+15)/16, []string{"CanceledKernelRuns", "EvictedInputs", "FullMemories", "HeldOffers", "SpentCredits"})
 }
 
 func checkSeeds(t *testing.T, run func(uint64) Result, count uint64, requiredCounters []string) {

@@ -94,7 +94,7 @@ func (c *checker) checkService(jobs []*job, maxDelay time.Duration) {
 		if !j.isPromised() || j.device.client.usesSeats {
 			continue
 		}
-		delay := j.history.endedAt - j.history.submittedAt - 3*time.Duration(j.request.CostMs)*time.Millisecond
+		delay := j.history.endedAt - j.history.submittedAt - 3*c.simulation.computeCost(&j.request)
 		if delay > maxDelay/4 {
 			c.simulation.counters["DelayedJobs"]++
 		}

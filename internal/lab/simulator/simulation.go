@@ -45,6 +45,9 @@ type simulation struct {
 	// workload is nil in a run of consensus alone.
 	workload *workload
 	cuts     []cut
+	// userKernel is nil in a run without one. inputMemoryBytes is that of each worker, or 0 for no limit.
+	userKernel       *userKernel
+	inputMemoryBytes int64
 	// lieProbabilities holds the faulty owners' lies on a job's path.
 	lieProbabilities map[lie]float64
 	// behaviors are those that the faulty owners switch among.

@@ -37,16 +37,12 @@ type kernelRun struct {
 	resumedAt time.Duration
 	usage     *usage
 	// execution is nil until the run has had a slot.
-	execution *relay.Execution
+	execution  *relay.Execution
+	isCanceled bool
 }
 
 // computeOutput is the kernel of honest workers.
 func computeOutput(requestDigest record.Digest) []byte { return requestDigest[:8] }
-
-func (s *simulation) computeCost(request *record.Request) time.Duration {
-	costMs, _ := s.consortium.Manifest.ComputeCostMs(request)
-	return time.Duration(max(costMs, request.CostMs)) * time.Millisecond
-}
 
 func (t *task) isRelay(key record.PublicKey) bool { return t.Relay != nil && t.Relay.TLSKey == key }
 
@@ -195,6 +191,7 @@ func (w *worker) endTask(t *task) {
 	t.hasEnded, w.tasks = true, slices.DeleteFunc(w.tasks, func(other *task) bool { return other == t })
 	w.replica.HandleEnd(w.getUptime(), t.RequestDigest)
 	w.stopRun(t)
+	w.releaseMemory(t)
 	t.deletePushes(func(*push) bool { return true })
 	w.simulation.checker.observeTaskEnd(w, t)
 }
@@ -211,10 +208,11 @@ func (w *worker) queueRun(t *task) {
 		return
 	}
 	s, cost := w.simulation, w.simulation.computeCost(t.Request)
-	t.run = &kernelRun{remaining: w.applySlowdown(s.now, s.drawDuration(cost, cost+cost/16)), usage: s.checker.addUsage(w, t)}
+	runTime := s.computeRunTime(t.Request)
+	t.run = &kernelRun{remaining: w.applySlowdown(s.now, s.drawDuration(runTime, runTime+runTime/16)), usage: s.checker.addUsage(w, t)}
 	w.slots.Push(slots.Entry[*task]{
 		Run: t, Owner: t.Request.JobID.Device.Owner, Class: t.Class, Share: t.Share, Cost: cost, AssignedAt: t.assignedAt, ReadyAt: w.getUptime(),
-		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion,
+		Kernel: t.Request.Kernel, KernelVersion: t.Request.KernelVersion, IsCostEstimated: t.Request.Kernel == userKernelName,
 	})
 }
 
@@ -239,10 +237,23 @@ func (w *worker) suspendRun(t *task) {
 	}
 }
 
+// stopRun lets an active run of the user's kernel keep its slot for a while.
 func (w *worker) stopRun(t *task) {
-	if t.run != nil {
+	switch run := t.run; {
+	case run == nil || run.isCanceled:
+	case run.resumedAt == 0 || t.Request.Kernel != userKernelName:
 		w.slots.Remove(t)
 		w.endExecution(t)
+	default:
+		w.simulation.counters["CanceledKernelRuns"]++
+		run.isCanceled = true
+		w.schedule(w.simulation.userKernel.cancelTimeout, func() {
+			if t.run == run {
+				w.slots.Remove(t)
+				w.endExecution(t)
+				w.queueRun(t)
+			}
+		})
 	}
 }
 
@@ -269,6 +280,7 @@ func (w *worker) finishRun(t *task) {
 	if s.drawLie(w.owner, lieForgedOutputs) {
 		vote.Output = []byte("forged")
 	}
-	t.vote = new(payload.SignVote(s.consortium.Manifest.ID(), w.key, vote))
-	w.replica.HandleVote(w.getUptime(), t.vote)
+	if t.vote = new(payload.SignVote(s.consortium.Manifest.ID(), w.key, vote)); !t.hasEnded && t.Runs {
+		w.replica.HandleVote(w.getUptime(), t.vote)
+	}
 }

@@ -53,7 +53,7 @@ func (s *simulation) describeMessage(message any) string {
 	case pull:
 		add("pull(%x)", message.requestDigest[:4])
 	case *relayprotocol.PeerMessage:
-		kind := [...]string{"", "offer", "release", "proof", "reply", "vote", "receipt", "proofRequest"}[message.Kind]
+		kind := [...]string{"", "offer", "release", "proof", "reply", "vote", "receipt", "proofRequest", "heartbeat"}[message.Kind]
 		add("%s(%x) %v mayQueue %v verdict %d waitMs %d", kind, message.RequestDigest[:4], message.Replicas, message.MayQueue, message.Verdict, message.WaitMs)
 	case *relayprotocol.DeviceMessage:
 		if kind := [...]string{"", "submit", "resubmit", "cancel", "ping", "proceed"}[message.Kind]; message.Kind <= relayprotocol.DeviceResubmit {

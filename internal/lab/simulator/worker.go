@@ -10,6 +10,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
 	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
+	"github.com/kaldmark-port/tallyport/internal/worker/quota"
 	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/placement"
@@ -42,6 +43,8 @@ type worker struct {
 	replica  *relay.Replica
 	slots    *slots.Queue[*task]
 	timerAt  time.Duration
+	// memory is nil until claimMemory needs it.
+	memory *quota.Quota
 
 	// tasks is in the order of creation.
 	tasks                []*task

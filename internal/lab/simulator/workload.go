@@ -124,9 +124,11 @@ func (s *simulation) drawSeatHost(seat record.Owner) *host {
 
 func (w *workload) drawRequest(id record.DeviceID, sequence uint64) record.Request {
 	s := w.simulation
-	return record.Request{
+	request := record.Request{
 		JobID: record.JobID{Device: id, Sequence: sequence}, Kernel: "cold-chain", KernelVersion: 1, CostMs: drawElement(s, w.costsMs...), InputBytes: drawElement(s, w.inputSizes...),
 	}
+	s.drawUserKernel(&request)
+	return request
 }
 
 // submitJobs extends the chain of one device. Now and then, an acked request of that device is submitted again.
@@ -138,8 +140,8 @@ func (w *workload) submitJobs(jobCount int) {
 	}
 	for range jobCount {
 		request := w.drawRequest(d.id, uint64(len(d.jobs))+1)
-		if w.totalCostMs += request.CostMs; w.totalCostMs > maxBacklogMs*uint32(w.slotCount) {
-			request.CostMs = slices.Min(w.costsMs)
+		if w.totalCostMs += uint32(s.computeCost(&request).Milliseconds()); w.totalCostMs > maxBacklogMs*uint32(w.slotCount) {
+			request.Kernel, request.CostMs = "cold-chain", slices.Min(w.costsMs)
 		}
 		if len(d.jobs) > 0 {
 			request.PreviousDigest = d.jobs[len(d.jobs)-1].digest
