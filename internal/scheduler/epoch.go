@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kaldmark-port/tallyport/internal/scheduler/admission"
@@ -18,6 +19,27 @@ const departureRetryAfterMs = 5000
 // is admitted, and no version that it pins gets other files. No snapshot holds that, so the caller repeats the call after Restore.
 func (s *Scheduler) PrepareEpoch(next *manifest.Manifest) {
 	s.departingOwners, s.nextManifest = s.manifest.ListReplacedSeats(&next.Definition), next
+}
+
+// CheckPinnedKernels returns an error if next pins other files under the name and version of a release, even of one that has ended.
+func (s *Scheduler) CheckPinnedKernels(next *manifest.Manifest) error {
+	for index := range next.Kernels {
+		kernel := &next.Kernels[index]
+		released := s.releases.findReleasedDigest(kernel)
+		if released != nil && *released != kernel.Digest && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil {
+			return fmt.Errorf("kernel %s version %d has had other files, with the digest %s; give these a new version", kernel.Name, kernel.Version, released)
+		}
+	}
+	return nil
+}
+
+// conflictsWithNextEpoch reports whether the accepted amendment pins other files under the name and version of kernel.
+func (s *Scheduler) conflictsWithNextEpoch(kernel *manifest.Kernel) bool {
+	if s.nextManifest == nil {
+		return false
+	}
+	pinned := s.nextManifest.Definition.FindKernel(kernel.Name, kernel.Version)
+	return pinned != nil && pinned.Digest != kernel.Digest
 }
 
 // EndEpoch changes the state to that of next, and extends result, which must be that of the last Apply. It

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -94,28 +93,13 @@ func (s *Scheduler) CheckApproval(owner record.Owner, approval *payload.Approval
 // checkVersion returns an error if the name and version of kernel stand for something else.
 func (s *Scheduler) checkVersion(kernel *manifest.Kernel) error {
 	pinned, releasedDigest := s.manifest.FindLastPinnedKernel(kernel.Name, kernel.Version), s.releases.findReleasedDigest(kernel)
-	if s.nextManifest != nil {
-		pinned = cmp.Or(pinned, s.nextManifest.Definition.FindKernel(kernel.Name, kernel.Version))
-	}
 	switch {
 	case slices.ContainsFunc(s.manifest.Kernels, func(other manifest.Kernel) bool { return other.Name == kernel.Name && !other.IsUserKernel() }):
 		return fmt.Errorf("%s is the name of a built-in kernel", kernel.Name)
-	case pinned != nil && pinned.Digest != kernel.Digest || releasedDigest != nil && *releasedDigest != kernel.Digest:
+	case pinned != nil && pinned.Digest != kernel.Digest || s.conflictsWithNextEpoch(kernel) || releasedDigest != nil && *releasedDigest != kernel.Digest:
 		return fmt.Errorf("kernel %s version %d has had other files; give these a new version", kernel.Name, kernel.Version)
-	case s.manifest.FindLastPinnedKernel(kernel.Name, kernel.Version) != nil && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil:
+	case pinned != nil && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil:
 		return fmt.Errorf("an amendment has retired kernel %s version %d", kernel.Name, kernel.Version)
-	}
-	return nil
-}
-
-// CheckPinnedKernels returns an error if next pins other files under the name and version of a release, even of one that has ended.
-func (s *Scheduler) CheckPinnedKernels(next *manifest.Manifest) error {
-	for index := range next.Kernels {
-		kernel := &next.Kernels[index]
-		released := s.releases.findReleasedDigest(kernel)
-		if released != nil && *released != kernel.Digest && s.manifest.Definition.FindKernel(kernel.Name, kernel.Version) == nil {
-			return fmt.Errorf("kernel %s version %d has had other files, with the digest %s; give these a new version", kernel.Name, kernel.Version, released)
-		}
 	}
 	return nil
 }

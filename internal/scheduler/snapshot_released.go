@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/kaldmark-port/tallyport/internal/codec"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/fleet"
 	"github.com/kaldmark-port/tallyport/internal/scheduler/standing"
 	"github.com/kaldmark-port/tallyport/record"
@@ -129,4 +130,12 @@ func (j *job) decodeWithDirectState(c *codec.Codec) {
 		skipBytes(c, record.VoteQuorum*voterBytes+3*8+1+record.OwnerCount) // The voters, the ack, and the closes.
 	})
 	j.code(c)
+}
+
+func codeBatch(batch *payload.RelayBatch, c *codec.Codec, version uint8) {
+	if version == directJobsVersion {
+		batch.DecodeWithNonces(c)
+	} else {
+		batch.Code(c)
+	}
 }

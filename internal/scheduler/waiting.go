@@ -32,11 +32,7 @@ func (w *waitingRequest) getJobID() record.JobID { return w.batch.Submissions[0]
 func (w *waitingRequest) code(c *codec.Codec, version uint8) {
 	w.carrier.Code(c)
 	w.digest.Code(c)
-	codeBatch := w.batch.Code
-	if version == directJobsVersion {
-		codeBatch = w.batch.DecodeWithNonces
-	}
-	if codeBatch(c); len(w.batch.Submissions) != 1 {
+	if codeBatch(&w.batch, c, version); len(w.batch.Submissions) != 1 {
 		c.Failf("a waiting request has %d submissions, expected 1", len(w.batch.Submissions))
 	}
 }
