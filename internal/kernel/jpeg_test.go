@@ -36,7 +36,7 @@ func encodeUniformJPEG(width, height int, factors [3]byte, extraSegment []byte, 
 func TestAdobeJPEGStaysWithinDecodedLimit(t *testing.T) {
 	const width, height = 16384, 9808
 	adobe := encodeJPEGSegment(0xee, append([]byte("Adobe"), 0, 100, 0, 0, 0, 0, 0)...)
-	input := encodeUniformJPEG(width, height, [3]byte{0x42, 0x11, 0x11}, adobe, []byte{2}, width/32*height/16)
+	input := encodeUniformJPEG(width, height, [3]byte{0x42, 0x11, 0x11}, adobe, []byte{1, 2, 3}, 10*width/32*height/16)
 	costMs := kernel.EstimateCostMs(kernel.DamageCheck, input)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

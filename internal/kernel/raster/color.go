@@ -49,12 +49,19 @@ type channel struct {
 	rowStride, pixelStep int
 }
 
+// chromaFactors has the number of pixels that one chroma sample covers in each direction.
+var chromaFactors = map[image.YCbCrSubsampleRatio]image.Point{
+	image.YCbCrSubsampleRatio444: {1, 1}, image.YCbCrSubsampleRatio422: {2, 1}, image.YCbCrSubsampleRatio420: {2, 2},
+	image.YCbCrSubsampleRatio440: {1, 2}, image.YCbCrSubsampleRatio411: {4, 1}, image.YCbCrSubsampleRatio410: {4, 2},
+}
+
 // resizeChannels takes the size of the central region in units of positionOne.
 func resizeChannels(source image.Image, size, region image.Point) (planes [3]Plane) {
 	stored := source.Bounds().Size()
-	resize := func(c channel) Plane {
-		return c.resize(computeFilter(c.size.X, region.X*c.size.X/stored.X, size.X), computeFilter(c.size.Y, region.Y*c.size.Y/stored.Y, size.Y))
+	resizeSubsampled := func(c channel, factors image.Point) Plane {
+		return c.resize(computeFilter(stored.X, factors.X, region.X, size.X), computeFilter(stored.Y, factors.Y, region.Y, size.Y))
 	}
+	resize := func(c channel) Plane { return resizeSubsampled(c, image.Pt(1, 1)) }
 	switch source := source.(type) {
 	case *image.Gray:
 		gray := resize(channel{source.Pix, stored, source.Stride, 1})
@@ -62,7 +69,10 @@ func resizeChannels(source image.Image, size, region image.Point) (planes [3]Pla
 	case *image.YCbCr:
 		lastOffset := source.COffset(stored.X-1, stored.Y-1)
 		chromaSize := image.Pt(lastOffset%source.CStride+1, lastOffset/source.CStride+1)
-		planes = [3]Plane{resize(channel{source.Y, stored, source.YStride, 1}), resize(channel{source.Cb, chromaSize, source.CStride, 1}), resize(channel{source.Cr, chromaSize, source.CStride, 1})}
+		planes[0] = resize(channel{source.Y, stored, source.YStride, 1})
+		for index, pixels := range [][]uint8{source.Cb, source.Cr} {
+			planes[1+index] = resizeSubsampled(channel{pixels, chromaSize, source.CStride, 1}, chromaFactors[source.SubsampleRatio])
+		}
 		first, second, third := planes[0].Pixels, planes[1].Pixels, planes[2].Pixels
 		for index := range first {
 			first[index], second[index], third[index] = color.YCbCrToRGB(first[index], second[index], third[index])
@@ -87,11 +97,13 @@ type filterTaps struct {
 	weights    []uint32
 }
 
-// computeFilter maps the central regionLength of sourceCount pixels to outputCount pixels.
-func computeFilter(sourceCount, regionLength, outputCount int) []filterTaps {
+// computeFilter maps the central regionLength of pixelCount pixels to outputCount pixels. The source has a sample for every factor pixels.
+func computeFilter(pixelCount, factor, regionLength, outputCount int) []filterTaps {
+	sourceCount, regionStart := divideRoundingUp(pixelCount, factor), (pixelCount*positionOne-regionLength)/(2*factor)
+	regionLength /= factor
 	filter, radius := make([]filterTaps, outputCount), max(regionLength/outputCount, positionOne)
 	for index := range filter {
-		center := (sourceCount*positionOne-regionLength)/2 + (2*index+1)*regionLength/(2*outputCount)
+		center := regionStart + (2*index+1)*regionLength/(2*outputCount)
 		taps := filterTaps{firstIndex: max((center-radius+positionOne/2)/positionOne, 0)}
 		sum := 0
 		for source := taps.firstIndex; source < min((center+radius+positionOne/2)/positionOne, sourceCount); source++ {

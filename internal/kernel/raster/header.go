@@ -33,7 +33,10 @@ type Header struct {
 }
 
 // Inspect reads the structure of input without decompressing it. Errors are rejections.
-func Inspect(input []byte) (Header, error) {
+func Inspect(input []byte) (Header, error) { return InspectWithLimit(input, MaxDecodedBytes) }
+
+// InspectWithLimit is Inspect for a caller that can give decoding maxDecodedBytes of memory.
+func InspectWithLimit(input []byte, maxDecodedBytes int64) (Header, error) {
 	var header Header
 	var err error
 	switch {
@@ -47,10 +50,10 @@ func Inspect(input []byte) (Header, error) {
 	if err != nil {
 		return Header{}, err
 	}
-	if header.decodedBytes > MaxDecodedBytes {
+	if header.decodedBytes > maxDecodedBytes {
 		return Header{}, work.Rejectf(work.CodeInputTooLarge,
 			"%s image of %dx%d pixels needs %d bytes to decode; the limit is %d",
-			header.format, header.Width, header.Height, header.decodedBytes, MaxDecodedBytes)
+			header.format, header.Width, header.Height, header.decodedBytes, maxDecodedBytes)
 	}
 	if header.orientation >= firstTransposedOrientation {
 		header.Width, header.Height = header.Height, header.Width

@@ -56,14 +56,14 @@ type jpegInspector struct {
 	blockCounts          [256]int64
 	mcuCount, blockCount int64
 	hasRestartInterval   bool
-	// pendingCoefficients has, by component ID, a bit for each coefficient that lacks its last scan.
-	pendingCoefficients map[byte]uint64
+	// pendingCoefficients has, by component ID, the bits of each coefficient that no scan has had yet. A complete component has no entry.
+	pendingCoefficients map[byte]*[64]uint16
 	// lastScanStart is the offset of the data of the scan that leaves none pending, or 0.
 	lastScanStart int
 }
 
 func inspectJPEG(input []byte) (Header, error) {
-	i := jpegInspector{header: Header{format: formatJPEG}, pendingCoefficients: map[byte]uint64{}}
+	i := jpegInspector{header: Header{format: formatJPEG}, pendingCoefficients: map[byte]*[64]uint16{}}
 	if err := visitSegments(input, i.inspectSegment); err != nil {
 		if i.lastScanStart == 0 || i.scanCount > MaxJPEGScans {
 			return Header{}, err
@@ -75,6 +75,9 @@ func inspectJPEG(input []byte) (Header, error) {
 	}
 	if i.scanCount == 0 {
 		return Header{}, rejectCorrupt(formatJPEG)
+	}
+	if len(i.pendingCoefficients) > 0 {
+		return Header{}, rejectTruncated(formatJPEG)
 	}
 	var extraUnits int64
 	if i.componentCount == 4 || (i.componentCount == 3 && i.mayBeRGB) {
@@ -151,7 +154,7 @@ func (i *jpegInspector) inspectFrame(segment []byte) error {
 		id, factors := components[offset], int64(components[offset+1])
 		i.blockCounts[id] = mcuCount * (factors >> 4) * (factors & 0xf)
 		blockCount += i.blockCounts[id]
-		i.pendingCoefficients[id] = math.MaxUint64
+		i.pendingCoefficients[id] = (*[64]uint16)(slices.Repeat([]uint16{math.MaxUint16}, 64))
 	}
 
 	pixelCount := int64(width * height)
@@ -195,19 +198,24 @@ func (i *jpegInspector) inspectScan(segment []byte) error {
 	return nil
 }
 
-// completeCoefficients records the coefficients whose last bit a scan has. Without all of them, a progressive file
-// that is cut between two scans would decode to a coarser image.
+// completeCoefficients records the bits of the coefficients that a scan has. A file that lacks any would decode to a coarser image.
 func (i *jpegInspector) completeCoefficients(segment []byte) {
-	completed := uint64(math.MaxUint64)
-	if tail := segment[len(segment)-3:]; i.isProgressive && tail[2]&0xf != 0 {
-		return
-	} else if i.isProgressive {
-		completed = completed << tail[0] & (completed >> (63 - tail[1]))
+	first, last, bits := 0, 63, uint16(math.MaxUint16)
+	if tail := segment[len(segment)-3:]; i.isProgressive {
+		if isRefinement := tail[2]>>4 != 0; isRefinement {
+			bits = 1
+		}
+		first, last, bits = int(tail[0]), min(int(tail[1]), last), bits<<(tail[2]&0xf)
 	}
 	for index := range int(segment[0]) {
 		id := segment[1+2*index]
-		if i.pendingCoefficients[id] &^= completed; i.pendingCoefficients[id] == 0 {
-			delete(i.pendingCoefficients, id)
+		if pending := i.pendingCoefficients[id]; pending != nil {
+			for coefficient := first; coefficient <= last; coefficient++ {
+				pending[coefficient] &^= bits
+			}
+			if *pending == [64]uint16{} {
+				delete(i.pendingCoefficients, id)
+			}
 		}
 	}
 }

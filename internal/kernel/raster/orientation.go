@@ -9,6 +9,7 @@ const (
 	orientationTag             = 0x0112
 	firstTransposedOrientation = 5
 	lastOrientation            = 8
+	exifTypeLong               = 4
 	exifEntryBytes             = 12
 )
 
@@ -28,7 +29,11 @@ func parseOrientation(segment []byte) int {
 	}
 	entries := tiff[directoryOffset+2:]
 	for range min(int(order.Uint16(tiff[directoryOffset:])), len(entries)/exifEntryBytes) {
-		if value := order.Uint16(entries[8:]); order.Uint16(entries) == orientationTag && value <= lastOrientation {
+		value := uint32(order.Uint16(entries[8:]))
+		if order.Uint16(entries[2:]) == exifTypeLong {
+			value = order.Uint32(entries[8:])
+		}
+		if order.Uint16(entries) == orientationTag && value <= lastOrientation {
 			return int(value)
 		}
 		entries = entries[exifEntryBytes:]

@@ -127,7 +127,9 @@ func TestSlowStructuresAreCharged(t *testing.T) {
 	require.Greater(t, countUnits(encodeGrayPNG(8, 8, bytes.Repeat(encodeChunk("paDd", []byte{0}), 10_000))), int64(5*work.UnitsPerMs))
 	ycbcr := readFixture(t, "../selftest/decode/ycbcr-421111.jpg")
 	binary.BigEndian.PutUint32(ycbcr[bytes.Index(ycbcr, []byte("\xff\xc0"))+5:], 1000<<16|1000)
-	chromaOnly := append(ycbcr[:bytes.Index(ycbcr, []byte("\xff\xda"))], "\xff\xda\x00\x08\x01\x02\x00\x00\x3f\x00\xff\xd9"...)
-	adobeRGB := slices.Concat(chromaOnly[:2], []byte("\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"), chromaOnly[2:])
-	require.Greater(t, countUnits(adobeRGB), 3*countUnits(chromaOnly))
+	adobeRGB := slices.Concat(ycbcr[:2], []byte("\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"), ycbcr[2:])
+	require.GreaterOrEqual(t, 3*countUnits(adobeRGB), countUnits(ycbcr)+15*work.UnitsPerMs)
+	// With a scan of one chroma component alone, the conversion would be most of the work.
+	_, err := raster.Inspect(append(adobeRGB[:bytes.Index(adobeRGB, []byte("\xff\xda"))], "\xff\xda\x00\x08\x01\x02\x00\x00\x3f\x00\xff\xd9"...))
+	requireRejection(t, err, work.CodeInvalidInput, "truncated")
 }
