@@ -70,17 +70,18 @@ func hasGlyphSize(box image.Rectangle, height int) bool {
 	return abs(box.Dy()-height) <= 1+height/10 && box.Dx() < box.Dy() && 3*box.Dx() >= box.Dy()
 }
 
-// listDistantBoxes returns the components of a glyph's size that lie on the continuation of line.
-func listDistantBoxes(line []image.Rectangle, components []component) (boxes []image.Rectangle) {
+// listDistantComponents returns the components of half to twice a glyph's height that lie on the continuation of line.
+func listDistantComponents(line []image.Rectangle, components []component) (distant []component) {
 	bounds, height, origin := computeBounds(line), line[0].Dy(), getCenter(line[0])
 	slope := getCenter(line[len(line)-1]).Sub(origin)
 	for _, other := range components {
-		offset := getCenter(other.box).Sub(origin)
-		if hasGlyphSize(other.box, height) && !other.box.Overlaps(bounds) && 2*abs(offset.Y-offset.X*slope.Y/max(1, slope.X)) <= height {
-			boxes = append(boxes, other.box)
+		offset, size := getCenter(other.box).Sub(origin), other.box.Size()
+		isSimilar := 2*size.Y >= height && max(size.X, size.Y) <= 2*height && 4*size.X >= size.Y
+		if isSimilar && !other.box.Overlaps(bounds) && 2*abs(offset.Y-offset.X*slope.Y/max(1, slope.X)) <= height {
+			distant = append(distant, other)
 		}
 	}
-	return boxes
+	return distant
 }
 
 // isComplete reports whether no other component could be, or hide, a glyph of line. Without this

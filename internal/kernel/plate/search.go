@@ -46,7 +46,8 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 	}
 	alignedCount := 0
 	for level := len(pyramid) - 1; level >= 0; level-- {
-		for class, components := range findComponents(meter, classifyPixels(meter, pyramid[level])) {
+		componentsByClass := findComponents(meter, classifyPixels(meter, pyramid[level]))
+		for class, components := range componentsByClass {
 			if err := work.Yield(ctx); err != nil {
 				return nil, nil, err
 			}
@@ -61,8 +62,10 @@ func findCandidates(ctx context.Context, meter *work.Meter, finest raster.Plane)
 				if len(line) <= maxGlyphCount && alignedCount+len(line) <= maxAlignedGlyphs && found.isComplete(line, components) {
 					alignedCount += found.recognizeGlyphs(meter, line)
 				}
-				if found.text != "" {
-					alignedCount += found.checkContinuation(meter, listDistantBoxes(line, components))
+				for _, otherClass := range [...]uint8{classDark, classLight} {
+					if found.text != "" {
+						alignedCount += found.checkContinuation(meter, listDistantComponents(line, componentsByClass[otherClass]), otherClass)
+					}
 				}
 				candidates = append(candidates, found)
 			}
@@ -86,17 +89,22 @@ func (c *candidate) recognizeGlyphs(meter *work.Meter, line []image.Rectangle) i
 	return len(line)
 }
 
-// checkContinuation clears c.text if one of boxes is a glyph, which may belong to the line or to another.
-// It returns the number of glyphs tried.
-func (c *candidate) checkContinuation(meter *work.Meter, boxes []image.Rectangle) int {
-	boxes = boxes[:min(len(boxes), maxGlyphCount)]
-	for index, box := range boxes {
-		if _, best := alignGlyph(meter, c.plane, box, c.class); best.isRecognized() {
+// checkContinuation clears c.text if one of the distant components of class is a glyph, which may belong to the line or
+// to another, or has strokes and is within a separator's width. It returns the number of glyphs tried.
+func (c *candidate) checkContinuation(meter *work.Meter, distant []component, class uint8) (triedCount int) {
+	reach, current := c.bounds.Inset(-maxSeparatorHeights*c.glyphHeight), layer{plane: c.plane, level: c.level}
+	for _, other := range distant {
+		isCharacter := scaleRectangle(other.box, c.level).Overlaps(reach) && current.mayBeStrokes(other, *c)
+		if height := other.box.Dy(); !isCharacter && triedCount < maxGlyphCount && height >= font.Height && hasGlyphSize(other.box, height) {
+			_, best := alignGlyph(meter, c.plane, other.box, class)
+			isCharacter, triedCount = best.isRecognized(), triedCount+1
+		}
+		if isCharacter {
 			c.text, c.glyphCount = "", c.glyphCount+1
-			return index + 1
+			break
 		}
 	}
-	return len(boxes)
+	return triedCount
 }
 
 // selectCandidate returns the longest recognized line, or the reason why there is no reliable one.

@@ -88,6 +88,9 @@ func verifyLine(meter *work.Meter, finest raster.Plane, line candidate) (reason 
 	if !view.hasBlankSpaces(glyphs, spaceLimit) {
 		return "a faded or partly covered character may be missing from the line"
 	}
+	if view.hasUnreadGlyph(meter, glyphs) {
+		return "only part of the line is recognizable"
+	}
 	return ""
 }
 
