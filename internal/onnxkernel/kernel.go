@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,12 +27,22 @@ import (
 const (
 	SettingsFileName = "settings.json"
 	ModelFileName    = "model.onnx"
-	ProgramFileName  = "kernel"
-	LibraryFileName  = "libonnxruntime.so.1"
+	// PreciseModelFileName has the graph for the images that the guard of ModelFileName does not accept.
+	PreciseModelFileName = "precise.onnx"
+	ProgramFileName      = "kernel"
+	LibraryFileName      = "libonnxruntime.so.1"
 )
 
-// maxPixelCount keeps the decoding of any image within about 400 MiB.
-const maxPixelCount = 50_000_000
+const (
+	maxPixelCount = 50_000_000
+	// maxDecodedBytes allows maxPixelCount in every encoding but progressive CMYK and RGB. A progressive JPEG needs 15 bytes for each pixel.
+	maxDecodedBytes = 768 << 20
+	// largePixelCount is the size from which the garbage of one image could add much to the memory of the next.
+	largePixelCount = 8_000_000
+)
+
+// UndefinedMessage explains the rejection of an image for which Result.IsUndefined is set.
+const UndefinedMessage = "for this image the model computes a value that is not finite, divides by zero or casts a value out of range"
 
 // Settings is the content of SettingsFileName, which only the program of the same directory reads.
 type Settings struct {
@@ -49,25 +61,30 @@ type Settings struct {
 	Labels       []string `json:"labels,omitempty"`
 	// Optimization is ort.OptimizeNothing for a converted model, since fused operators round differently on each CPU.
 	Optimization ort.Optimization `json:"optimization"`
+	// Guard belongs to ModelFileName, and PreciseGuard to PreciseModelFileName.
+	Guard        Guard `json:"guard"`
+	PreciseGuard Guard `json:"precise_guard"`
 }
 
-// GetSessionOptions returns the options with which the kernel runs its model.
-func (s *Settings) GetSessionOptions() ort.Options {
-	return ort.Options{InputName: s.InputName, InputShape: s.InputShape, OutputNames: s.OutputNames, Optimization: s.Optimization}
+// GetSessionOptions returns the options with which the kernel runs the graph of guard.
+func (s *Settings) GetSessionOptions(guard *Guard) ort.Options {
+	return ort.Options{InputName: s.InputName, InputShape: s.InputShape, OutputNames: slices.Concat(s.OutputNames, guard.ListOutputNames()), Optimization: s.Optimization}
 }
 
 // PrepareInput returns the model's input for a PNG or JPEG file. An error is a *work.Rejection.
 func (s *Settings) PrepareInput(file []byte) ([]float32, error) {
-	header, err := raster.Inspect(file)
+	header, err := raster.InspectWithLimit(file, maxDecodedBytes)
 	if err != nil {
 		return nil, err
 	} else if header.Width*header.Height > maxPixelCount {
 		return nil, work.Rejectf(work.CodeInputTooLarge, "image has %dx%d pixels; the limit is %d in all", header.Width, header.Height, maxPixelCount)
 	}
+	if header.Width*header.Height >= largePixelCount {
+		defer debug.FreeOSMemory()
+	}
 	size, channelCount := image.Pt(int(s.InputShape[3]), int(s.InputShape[2])), len(s.Mean)
-	channelStride, pixelStride := size.X*size.Y, 1
 	if s.IsChannelsLast {
-		size, channelStride, pixelStride = image.Pt(int(s.InputShape[2]), int(s.InputShape[1])), 1, channelCount
+		size = image.Pt(int(s.InputShape[2]), int(s.InputShape[1]))
 	}
 	planes, err := header.DecodeRGB(context.Background(), file, size, s.ShouldCrop)
 	if err != nil {
@@ -78,43 +95,68 @@ func (s *Settings) PrepareInput(file []byte) ([]float32, error) {
 	} else if s.IsBGR {
 		planes[0], planes[2] = planes[2], planes[0]
 	}
-	input := make([]float32, ort.CountElements(s.InputShape))
+	return s.FillInput(func(channel, index int) uint8 { return planes[channel].Pixels[index] }), nil
+}
+
+// FillInput returns the model's input for an image of the model's size, whose pixels are indexed row by row.
+func (s *Settings) FillInput(getLevel func(channel, index int) uint8) []float32 {
+	input, channelCount := make([]float32, ort.CountElements(s.InputShape)), len(s.Mean)
+	pixelCount := len(input) / channelCount
+	channelStride, pixelStride := pixelCount, 1
+	if s.IsChannelsLast {
+		channelStride, pixelStride = 1, channelCount
+	}
 	for channel := range channelCount {
 		var values [256]float32
 		for level := range values {
 			values[level] = (float32(level)/255 - s.Mean[channel]) / s.StandardDeviation[channel]
 		}
-		for index, level := range planes[channel].Pixels {
-			input[channel*channelStride+index*pixelStride] = values[level]
+		for index := range pixelCount {
+			input[channel*channelStride+index*pixelStride] = values[getLevel(channel, index)]
 		}
 	}
-	return input, nil
+	return input
 }
 
 // Kernel is a loaded model.
 type Kernel struct {
-	settings Settings
-	session  *ort.Session
+	directory string
+	settings  Settings
+	library   *ort.Runtime
+	// preciseSession is nil until an image needs it.
+	session, preciseSession *ort.Session
 }
 
 // Open loads the kernel in directory.
 func Open(directory string) (*Kernel, error) {
-	k := new(Kernel)
 	settings, settingsError := os.ReadFile(filepath.Join(directory, SettingsFileName))
-	model, modelError := os.ReadFile(filepath.Join(directory, ModelFileName))
 	library, libraryError := ort.Load(filepath.Join(directory, runtime.GOARCH, LibraryFileName))
-	err := errors.Join(settingsError, modelError, libraryError)
+	k, err := &Kernel{directory: directory, library: library}, errors.Join(settingsError, libraryError)
 	if err == nil {
 		err = json.Unmarshal(settings, &k.settings)
 	}
 	if err == nil {
-		k.session, err = library.NewSession(model, k.settings.GetSessionOptions())
+		k.session, err = k.openSession(ModelFileName, &k.settings.Guard)
 	}
 	return k, err
 }
 
+func (k *Kernel) openSession(fileName string, guard *Guard) (*ort.Session, error) {
+	defer debug.FreeOSMemory() // onnxruntime has its own copy of the model.
+	model, err := os.ReadFile(filepath.Join(k.directory, fileName))
+	if err != nil {
+		return nil, err
+	}
+	return k.library.NewSession(model, k.settings.GetSessionOptions(guard))
+}
+
 // Close frees the model.
-func (k *Kernel) Close() { k.session.Close() }
+func (k *Kernel) Close() {
+	k.session.Close()
+	if k.preciseSession != nil {
+		k.preciseSession.Close()
+	}
+}
 
 // Run returns the output for one job, which may be a rejection. An error is a fault of this machine.
 func (k *Kernel) Run(parameters string, file []byte) ([]byte, error) {
@@ -133,11 +175,25 @@ func (k *Kernel) computeOutput(parameters string, file []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	tensors, err := k.session.Run(input)
+	result, err := k.settings.RunGraph(k.session, &k.settings.Guard, input)
+	if err == nil && !k.settings.Guard.Accepts(result) {
+		result, err = k.runPreciseGraph(input)
+	}
 	if err != nil {
 		return nil, err
+	} else if result.IsUndefined {
+		return nil, work.Rejectf(work.CodeInvalidInput, UndefinedMessage)
 	}
-	return k.settings.formatOutput(tensors)
+	return k.settings.formatOutput(result.Outputs)
+}
+
+func (k *Kernel) runPreciseGraph(input []float32) (_ Result, err error) {
+	if k.preciseSession == nil {
+		if k.preciseSession, err = k.openSession(PreciseModelFileName, &k.settings.PreciseGuard); err != nil {
+			return Result{}, err
+		}
+	}
+	return k.settings.RunGraph(k.preciseSession, &k.settings.PreciseGuard, input)
 }
 
 // RunNamed returns the outputs for the images of one job, or the rejection of the first that has one.

@@ -1,10 +1,13 @@
 package onnxkernel
 
 import (
+	"bytes"
+	"encoding/binary"
 	"image"
 	"image/color"
 	"image/draw"
 	"math"
+	"os"
 	"strings"
 	"testing"
 
@@ -49,6 +52,14 @@ func TestInputFollowsTheSettings(t *testing.T) {
 		require.NoError(t, err, name)
 		require.InDeltaSlice(t, test.expected, actual, 0.02, name)
 	}
+}
+
+func TestProgressiveJPEGIsLimitedByItsPixels(t *testing.T) {
+	file, err := os.ReadFile("../kernel/testdata/progressive.jpg")
+	require.NoError(t, err)
+	binary.BigEndian.PutUint32(file[bytes.Index(file, []byte("\xff\xc2"))+5:], 7000<<16|7200)
+	_, err = new(Settings).PrepareInput(file)
+	require.ErrorContains(t, err, "the limit is 50000000 in all")
 }
 
 func FuzzPrepareInput(f *testing.F) {

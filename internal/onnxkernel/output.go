@@ -17,14 +17,15 @@ import (
 
 const (
 	topClassCount = 5
-	// longestValue and longestIndex have the longest encodings of a float32 and of an index in JSON.
+	// longestValue and longestIndex have the longest encodings of a float32 or an int64, and of an index, in JSON.
 	longestValue = float32(-1e20)
 	longestIndex = 999_999_999
 )
 
 type output struct {
-	Top    []scoredClass        `json:"top,omitempty"`
-	Values map[string][]float32 `json:"values,omitempty"`
+	Top []scoredClass `json:"top,omitempty"`
+	// Values has a []float32 or an []int64 for each output.
+	Values map[string]any `json:"values,omitempty"`
 	// Digest covers every output value, so a CPU that changes any bit fails a comparison and the vectors.
 	Digest string `json:"digest"`
 }
@@ -40,7 +41,7 @@ type scoredClass struct {
 }
 
 func (s *Settings) formatOutput(tensors []ort.Tensor) ([]byte, error) {
-	result, hash := output{Values: map[string][]float32{}}, sha256.New()
+	result, hash := output{Values: map[string]any{}}, sha256.New()
 	for index, tensor := range tensors {
 		for position, value := range tensor.Values {
 			if math.IsNaN(float64(value)) || math.IsInf(float64(value), 0) {
@@ -49,11 +50,15 @@ func (s *Settings) formatOutput(tensors []ort.Tensor) ([]byte, error) {
 				tensor.Values[position] = 0 // Architectures differ in the sign of the maximum of 0 and -0.
 			}
 		}
-		_ = binary.Write(hash, binary.LittleEndian, tensor.Values) // A hash never fails.
+		var elements any = tensor.Values
+		if tensor.ElementType != ort.TypeFloat32 {
+			elements = tensor.Integers
+		}
+		_ = binary.Write(hash, binary.LittleEndian, elements) // A hash never fails.
 		if s.IsClassifier {
 			result.Top = s.selectTopClasses(tensor.Values)
 		} else {
-			result.Values[s.OutputNames[index]] = tensor.Values
+			result.Values[s.OutputNames[index]] = elements
 		}
 	}
 	result.Digest = hex.EncodeToString(hash.Sum(nil)[:8])
@@ -79,10 +84,10 @@ func (s *Settings) selectTopClasses(scores []float32) (top []scoredClass) {
 // ChooseOutputFormat sets IsClassifier for a model with outputs like tensors, and returns the limit on the output of a job with up
 // to maxNamedInputs images. It returns an error if the output of such a job for this image would exceed any kernel's limit.
 func (s *Settings) ChooseOutputFormat(tensors []ort.Tensor, maxNamedInputs int) (maxOutputBytes int, _ error) {
-	longest, valueCount := output{Values: map[string][]float32{}, Digest: hex.EncodeToString(make([]byte, 8))}, 0
+	longest, valueCount := output{Values: map[string]any{}, Digest: hex.EncodeToString(make([]byte, 8))}, 0
 	for index, tensor := range tensors {
-		valueCount += len(tensor.Values)
-		longest.Values[s.OutputNames[index]] = slices.Repeat([]float32{longestValue}, min(len(tensor.Values), record.MaxDeclaredOutputBytes))
+		valueCount += ort.CountElements(tensor.Shape)
+		longest.Values[s.OutputNames[index]] = slices.Repeat([]float32{longestValue}, min(ort.CountElements(tensor.Shape), record.MaxDeclaredOutputBytes))
 	}
 	isVector := len(tensors) == 1 && tensors[0].ElementType == ort.TypeFloat32 && slices.Contains(tensors[0].Shape, int64(valueCount))
 	if s.Labels != nil && (!isVector || len(s.Labels) != valueCount) {

@@ -385,6 +385,8 @@ type Tensor struct {
 	Shape       []int64                `protobuf:"varint,1,rep,packed,name=shape,proto3" json:"shape,omitempty"`
 	ElementType int32                  `protobuf:"varint,2,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
 	FloatData   []float32              `protobuf:"fixed32,4,rep,packed,name=float_data,json=floatData,proto3" json:"float_data,omitempty"`
+	Int32Data   []int32                `protobuf:"varint,5,rep,packed,name=int32_data,json=int32Data,proto3" json:"int32_data,omitempty"`
+	Int64Data   []int64                `protobuf:"varint,7,rep,packed,name=int64_data,json=int64Data,proto3" json:"int64_data,omitempty"`
 	Name        string                 `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	// In little-endian order.
 	RawData       []byte `protobuf:"bytes,9,opt,name=raw_data,json=rawData,proto3" json:"raw_data,omitempty"`
@@ -439,6 +441,20 @@ func (x *Tensor) GetElementType() int32 {
 func (x *Tensor) GetFloatData() []float32 {
 	if x != nil {
 		return x.FloatData
+	}
+	return nil
+}
+
+func (x *Tensor) GetInt32Data() []int32 {
+	if x != nil {
+		return x.Int32Data
+	}
+	return nil
+}
+
+func (x *Tensor) GetInt64Data() []int64 {
+	if x != nil {
+		return x.Int64Data
 	}
 	return nil
 }
@@ -735,12 +751,16 @@ const file_tallyport_onnx_v1_model_proto_rawDesc = "" +
 	"\f_float_valueB\f\n" +
 	"\n" +
 	"_int_valueB\x0f\n" +
-	"\r_string_value\"\x8f\x01\n" +
+	"\r_string_value\"\xcd\x01\n" +
 	"\x06Tensor\x12\x14\n" +
 	"\x05shape\x18\x01 \x03(\x03R\x05shape\x12!\n" +
 	"\felement_type\x18\x02 \x01(\x05R\velementType\x12\x1d\n" +
 	"\n" +
-	"float_data\x18\x04 \x03(\x02R\tfloatData\x12\x12\n" +
+	"float_data\x18\x04 \x03(\x02R\tfloatData\x12\x1d\n" +
+	"\n" +
+	"int32_data\x18\x05 \x03(\x05R\tint32Data\x12\x1d\n" +
+	"\n" +
+	"int64_data\x18\a \x03(\x03R\tint64Data\x12\x12\n" +
 	"\x04name\x18\b \x01(\tR\x04name\x12\x19\n" +
 	"\braw_data\x18\t \x01(\fR\arawData\"M\n" +
 	"\x05Value\x12\x12\n" +

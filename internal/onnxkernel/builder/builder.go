@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -27,7 +28,7 @@ import (
 const (
 	maxInputBytes = 16 << 20
 	vectorCount   = 3
-	// baseMemoryMiB allows for the largest image, before its garbage is collected.
+	// baseMemoryMiB allows for decoding the largest image.
 	baseMemoryMiB = 1024
 )
 
@@ -62,6 +63,9 @@ type builder struct {
 	settings       onnxkernel.Settings
 	imagePaths     []string
 	maxOutputBytes int
+	// preciseModel is nil for PrecisionFloat32. It computes preciseImageCount of the images that measured the error.
+	preciseModel      *onnxv1.Model
+	preciseImageCount int
 }
 
 // Build needs Go, and a working directory inside this module. After an error OutputDirectory does not exist.
@@ -107,18 +111,21 @@ func (b *builder) fillDirectory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	modelBytes, err := b.writeModel(converted)
-	if err := errors.Join(err, b.buildPrograms(ctx)); err != nil {
+	if err := errors.Join(b.writeModel(converted), b.buildPrograms(ctx)); err != nil {
 		return err
 	}
-	return b.writeDefinition(modelBytes)
+	return b.writeDefinition(ctx)
 }
 
-// writeModel also writes the settings.
-func (b *builder) writeModel(model *onnxv1.Model) (modelBytes int, err error) {
+// writeModel also writes the precise model and the settings.
+func (b *builder) writeModel(model *onnxv1.Model) error {
 	content, modelError := proto.Marshal(model)
+	if b.preciseModel != nil {
+		preciseContent, err := proto.Marshal(b.preciseModel)
+		modelError = errors.Join(modelError, err, b.writeFile(onnxkernel.PreciseModelFileName, preciseContent))
+	}
 	settings, settingsError := json.MarshalIndent(&b.settings, "", "  ")
-	return len(content), errors.Join(modelError, settingsError, b.writeFile(onnxkernel.ModelFileName, content), b.writeFile(onnxkernel.SettingsFileName, settings))
+	return errors.Join(modelError, settingsError, b.writeFile(onnxkernel.ModelFileName, content), b.writeFile(onnxkernel.SettingsFileName, settings))
 }
 
 func (b *builder) writeFile(name string, content []byte) error {
@@ -126,7 +133,13 @@ func (b *builder) writeFile(name string, content []byte) error {
 }
 
 // writeDefinition writes kernel.toml, with the first images as its vectors and the cost that they had.
-func (b *builder) writeDefinition(modelBytes int) error {
+func (b *builder) writeDefinition(ctx context.Context) error {
+	usage, err := b.measureUsage(ctx)
+	if err != nil {
+		return err
+	} else if b.preciseModel != nil {
+		fmt.Fprintf(b.Progress, "%d of %d images need the precise graph, which takes up to %d ms\n", b.preciseImageCount, len(b.imagePaths)/2, usage.PreciseMs)
+	}
 	kernel, err := onnxkernel.Open(b.directory)
 	if err != nil {
 		return err
@@ -134,12 +147,13 @@ func (b *builder) writeDefinition(modelBytes int) error {
 	defer kernel.Close()
 	definition := config.KernelFile{
 		Name: b.Name, Version: b.Version, Command: []string{"./${ARCH}/" + onnxkernel.ProgramFileName},
-		TimeoutMs: 10_000, MemoryMiB: baseMemoryMiB + 4*uint32(modelBytes>>20), MaxInputBytes: maxInputBytes, MaxNamedInputs: b.MaxNamedInputs,
+		TimeoutMs: 10_000, MemoryMiB: baseMemoryMiB + usage.PeakMemoryMiB*5/4, MaxInputBytes: maxInputBytes, MaxNamedInputs: b.MaxNamedInputs,
 	}
 	if b.maxOutputBytes > record.MaxOutputBytes {
 		definition.MaxOutputBytes = uint32(b.maxOutputBytes)
 	}
-	var runTime, decodeTime time.Duration
+	// The shortest time is that of an image which does not need the precise graph.
+	modelTime, decodeTime := time.Duration(math.MaxInt64), time.Duration(0)
 	var imageBytes int
 	for index, path := range b.imagePaths[:vectorCount] {
 		var output []byte
@@ -147,15 +161,16 @@ func (b *builder) writeDefinition(modelBytes int) error {
 		if err != nil {
 			return err
 		}
-		runTime += measureShortest(func() { output, err = kernel.Run("", image) })
-		decodeTime += measureShortest(func() { _, _ = b.settings.PrepareInput(image) })
+		runTime := measureShortest(func() { output, err = kernel.Run("", image) })
+		prepareTime := measureShortest(func() { _, _ = b.settings.PrepareInput(image) })
+		modelTime, decodeTime = min(modelTime, runTime-prepareTime), decodeTime+prepareTime
 		vector := config.KernelVector{InputFile: fmt.Sprint("vector-", index, filepath.Ext(path)), Output: string(output)}
 		definition.Vectors, imageBytes = append(definition.Vectors, vector), imageBytes+len(image)
 		if err := errors.Join(err, b.writeFile(vector.InputFile, image)); err != nil {
 			return err
 		}
 	}
-	definition.CostMs = uint32(max(runTime-decodeTime, 0).Milliseconds()/vectorCount + 1)
+	definition.CostMs = uint32(max(modelTime, 0).Milliseconds() + 1)
 	definition.InputCostMsPerMiB = uint16(min(decodeTime.Seconds()*1000*(1<<20)/float64(imageBytes), math.MaxUint16))
 	content, err := toml.Marshal(&definition)
 	if err == nil {
@@ -165,6 +180,22 @@ func (b *builder) writeDefinition(modelBytes int) error {
 		_, err = userkernel.Load(b.directory)
 	}
 	return err
+}
+
+// measureUsage runs the kernel's program, since this process also holds the memory of the conversion.
+func (b *builder) measureUsage(ctx context.Context) (usage onnxkernel.Usage, _ error) {
+	imagePath, err := filepath.Abs(b.imagePaths[0])
+	if err != nil {
+		return usage, err
+	}
+	program := exec.CommandContext(ctx, "./"+runtime.GOARCH+"/"+onnxkernel.ProgramFileName, imagePath)
+	program.Dir, program.Stderr = b.directory, b.Progress
+	output, err := program.Output()
+	if err != nil {
+		return usage, fmt.Errorf("measuring the kernel's memory on %s: %w", imagePath, err)
+	}
+	err = json.Unmarshal(output, &usage)
+	return usage, err
 }
 
 // measureShortest omits the time of warming up, and most of that of other programs.

@@ -106,12 +106,14 @@ func (b *builder) readAndConvert(t *testing.T) (*onnxv1.Model, error) {
 
 // copyKernel returns the shared kernel with another model. Its vectors then have wrong outputs.
 func copyKernel(t *testing.T, model *onnxv1.Model, precision string) string {
-	b := newBuilder(t, model, precision)
+	return newBuilder(t, model, precision).convertIntoCopy(t)
+}
+
+func (b *builder) convertIntoCopy(t *testing.T) string {
 	converted, err := b.readAndConvert(t)
 	require.NoError(t, err)
 	require.NoError(t, os.CopyFS(b.directory, os.DirFS(mobileNet.OutputDirectory)))
-	_, err = b.writeModel(converted)
-	require.NoError(t, err)
+	require.NoError(t, b.writeModel(converted))
 	return b.directory
 }
 
@@ -178,8 +180,8 @@ func TestEveryOperatorStaysNearItsFloat32Result(t *testing.T) {
 		require.NoError(t, err)
 		expected, err := b.collectOutputs(t.Context(), original, b.imagePaths[:1])
 		require.NoError(t, err)
-		for precision, maxError := range map[exact.Precision]float64{exact.Int8: 0.04, exact.Wide: 0.003} {
-			converted, err := exact.Convert(simplified, calibration, precision)
+		for precision, maxError := range map[exact.Precision]float64{exact.Int8: 0.04, exact.Wide: 0.003, exact.Precise: 0.00002} {
+			converted, _, err := exact.Convert(simplified, calibration, precision)
 			require.NoError(t, err)
 			actual, err := b.collectOutputs(t.Context(), converted, b.imagePaths[:1])
 			require.NoError(t, err)

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/onnxv1"
+	"github.com/kaldmark-port/tallyport/internal/onnxkernel"
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel/exact"
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel/ort"
 )
@@ -55,20 +57,49 @@ func (b *builder) convertModel(ctx context.Context, original *onnxv1.Model) (*on
 	if err != nil {
 		return nil, err
 	}
-	for _, precision := range precisions[b.Precision] {
-		converted, err := exact.Convert(simplified, calibration, precision)
-		if err != nil {
-			return nil, err
-		}
-		actual, err := b.collectOutputs(ctx, converted, paths[1])
-		if err != nil {
-			return nil, err
-		}
-		if b.reportError(precision, expected, actual) <= b.MaxError {
-			return converted, nil
-		}
+	if b.preciseModel, b.settings.PreciseGuard, err = exact.Convert(simplified, calibration, exact.Precise); err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("the error exceeds --max-error, %v; check --mean, --std and --bgr, or raise the limit", b.MaxError)
+	variants, err := b.generateVariants(paths[1])
+	if err != nil {
+		return nil, err
+	}
+	converted, err := b.selectPrecision(ctx, simplified, calibration, paths[1], expected, variants)
+	if err != nil {
+		return nil, err
+	}
+	return converted, b.checkPreciseGraph(ctx, original, paths[1], expected, variants)
+}
+
+// selectPrecision returns the first graph that is accurate for the samples, and for the variants that its guard accepts.
+// If one is accurate only for the samples, and no later one is, the precise graph computes every image.
+func (b *builder) selectPrecision(ctx context.Context, simplified *onnxv1.Model, calibration exact.Calibration, paths []string, expected [][]ort.Tensor, variants []variant) (*onnxv1.Model, error) {
+	isAccurateForSamples := false
+	for _, precision := range precisions[b.Precision] {
+		converted, guard, err := exact.Convert(simplified, calibration, precision)
+		if err != nil {
+			return nil, err
+		}
+		results, err := b.collectResults(ctx, converted, &guard, paths)
+		if err != nil {
+			return nil, err
+		}
+		if !(b.fitGuard(precision, &guard, expected, results) <= b.MaxError) {
+			continue
+		}
+		variantError, err := b.measureErrorOnVariants(converted, &guard, variants, measureNorms(expected))
+		if err != nil || variantError <= limitMargin*b.MaxError {
+			b.settings.Guard = guard
+			return converted, err
+		}
+		isAccurateForSamples = true
+		fmt.Fprintf(b.Progress, "%s is not used: its error on an image unlike the samples is %.4f, above %d times --max-error\n", precision, variantError, limitMargin)
+	}
+	if !isAccurateForSamples {
+		return nil, fmt.Errorf("the error exceeds --max-error, %v; check --mean, --std and --bgr, or raise the limit", b.MaxError)
+	}
+	b.settings.Guard, b.preciseImageCount = b.settings.PreciseGuard, len(paths)
+	return b.preciseModel, nil
 }
 
 func (b *builder) openSession(model *onnxv1.Model, options ort.Options) (*ort.Session, error) {
@@ -81,7 +112,7 @@ func (b *builder) openSession(model *onnxv1.Model, options ort.Options) (*ort.Se
 
 // simplifyModel folds constants, and each batch normalization into its convolution.
 func (b *builder) simplifyModel(model *onnxv1.Model) (*onnxv1.Model, error) {
-	options := b.settings.GetSessionOptions()
+	options := b.settings.GetSessionOptions(new(onnxkernel.Guard))
 	options.Optimization, options.OptimizedPath = ort.OptimizeBasic, filepath.Join(b.directory, "simplified.onnx")
 	defer os.Remove(options.OptimizedPath)
 	session, err := b.openSession(model, options)
@@ -100,10 +131,8 @@ func (b *builder) simplifyModel(model *onnxv1.Model) (*onnxv1.Model, error) {
 	return simplified, err
 }
 
-// runImages calls visit with the input and the named outputs for each image.
-func (b *builder) runImages(ctx context.Context, model *onnxv1.Model, outputNames, paths []string, visit func(input []float32, outputs []ort.Tensor) error) error {
-	options := b.settings.GetSessionOptions()
-	options.OutputNames = outputNames
+// runImages opens model with options, and calls run with the input of each image.
+func (b *builder) runImages(ctx context.Context, model *onnxv1.Model, options ort.Options, paths []string, run func(session *ort.Session, input []float32) error) error {
 	session, err := b.openSession(model, options)
 	if err != nil {
 		return err
@@ -111,16 +140,12 @@ func (b *builder) runImages(ctx context.Context, model *onnxv1.Model, outputName
 	defer session.Close()
 	for _, path := range paths {
 		var input []float32
-		var outputs []ort.Tensor
 		image, err := os.ReadFile(path)
 		if err == nil {
 			input, err = b.settings.PrepareInput(image)
 		}
 		if err == nil {
-			outputs, err = session.Run(input)
-		}
-		if err == nil {
-			err = visit(input, outputs)
+			err = run(session, input)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -131,54 +156,43 @@ func (b *builder) runImages(ctx context.Context, model *onnxv1.Model, outputName
 	return nil
 }
 
-func (b *builder) collectOutputs(ctx context.Context, model *onnxv1.Model, paths []string) (results [][]ort.Tensor, err error) {
-	err = b.runImages(ctx, model, b.settings.OutputNames, paths, func(_ []float32, outputs []ort.Tensor) error {
-		results = append(results, outputs)
-		return nil
+func (b *builder) collectResults(ctx context.Context, model *onnxv1.Model, guard *onnxkernel.Guard, paths []string) (results []onnxkernel.Result, err error) {
+	err = b.runImages(ctx, model, b.settings.GetSessionOptions(guard), paths, func(session *ort.Session, input []float32) error {
+		result, err := b.settings.RunGraph(session, guard, input)
+		results = append(results, result)
+		return err
 	})
 	return results, err
 }
 
+func (b *builder) collectOutputs(ctx context.Context, model *onnxv1.Model, paths []string) (outputs [][]ort.Tensor, _ error) {
+	results, err := b.collectResults(ctx, model, new(onnxkernel.Guard), paths)
+	for _, result := range results {
+		outputs = append(outputs, result.Outputs)
+	}
+	return outputs, err
+}
+
 func (b *builder) calibrate(ctx context.Context, model *onnxv1.Model, paths []string) (exact.Calibration, error) {
-	exposed, names, calibration := proto.CloneOf(model), slices.Clone(b.settings.OutputNames), exact.Calibration{}
+	exposed, options := proto.CloneOf(model), b.settings.GetSessionOptions(new(onnxkernel.Guard))
 	for _, node := range model.Graph.Nodes {
 		for _, name := range node.Outputs {
-			if name != "" && !slices.Contains(names, name) {
-				names, exposed.Graph.Outputs = append(names, name), append(exposed.Graph.Outputs, &onnxv1.Value{Name: name})
+			if name != "" && !slices.Contains(options.OutputNames, name) {
+				options.OutputNames, exposed.Graph.Outputs = append(options.OutputNames, name), append(exposed.Graph.Outputs, &onnxv1.Value{Name: name})
 			}
 		}
 	}
-	return calibration, b.runImages(ctx, exposed, names, paths, func(input []float32, outputs []ort.Tensor) error {
-		err := calibration.AddSample(b.settings.InputName, ort.Tensor{ElementType: ort.TypeFloat32, Shape: b.settings.InputShape, Values: input})
-		for index := 0; err == nil && index < len(outputs); index++ {
-			err = calibration.AddSample(names[index], outputs[index])
-		}
-		return err
+	// Black and white bound the input.
+	extremes := slices.Concat(b.settings.FillInput(func(_, _ int) uint8 { return 0 }), b.settings.FillInput(func(_, _ int) uint8 { return math.MaxUint8 }))
+	calibration := exact.Calibration{b.settings.InputName: {
+		ElementType: ort.TypeFloat32, Shape: b.settings.InputShape,
+		Minimum: min(slices.Min(extremes), 0), Maximum: max(slices.Max(extremes), 0), HasExactMinimum: true, HasExactMaximum: true,
+	}}
+	return calibration, b.runImages(ctx, exposed, options, paths, func(session *ort.Session, input []float32) error {
+		var shapeError error
+		err := session.VisitOutputs(input, func(index int, view ort.View) {
+			shapeError = cmp.Or(shapeError, calibration.AddSample(options.OutputNames[index], view.Copy()))
+		})
+		return cmp.Or(err, shapeError)
 	})
 }
-
-// reportError returns the larger of two errors. One is the root mean square of a float output's differences over that of
-// its values. The other is the share of the images with another answer: another top class, or another integer output.
-func (b *builder) reportError(precision exact.Precision, expected, actual [][]ort.Tensor) float64 {
-	var valueError float64
-	changedImages := map[int]bool{}
-	for output, tensor := range expected[0] {
-		var squaredDifference, squaredValue float64
-		for image := range expected {
-			before, after := expected[image][output].Values, actual[image][output].Values
-			for index, value := range before {
-				squaredDifference, squaredValue = squaredDifference+math.Pow(float64(after[index]-value), 2), squaredValue+math.Pow(float64(value), 2)
-			}
-			if tensor.ElementType != ort.TypeFloat32 && !slices.Equal(before, after) || b.settings.IsClassifier && findMaximum(before) != findMaximum(after) {
-				changedImages[image] = true
-			}
-		}
-		if tensor.ElementType == ort.TypeFloat32 && squaredDifference != 0 {
-			valueError = max(valueError, math.Sqrt(squaredDifference/squaredValue))
-		}
-	}
-	fmt.Fprintf(b.Progress, "%s, against the float32 model: relative error %.4f, and another answer for %d of %d images\n", precision, valueError, len(changedImages), len(expected))
-	return max(valueError, float64(len(changedImages))/float64(len(expected)))
-}
-
-func findMaximum(values []float32) int { return slices.Index(values, slices.Max(values)) }

@@ -18,26 +18,43 @@ var tables = map[string]table{
 	"Sigmoid": {func(x float64) float64 { return 1 / (1 + math.Exp(-x)) }, -16, 16},
 	"Tanh":    {math.Tanh, -8, 8},
 	"Erf":     {math.Erf, -4, 4},
-	"Exp":     {math.Exp, -40, 88},
+	// Beyond these bounds the result is 0 or infinite in float32.
+	"Exp": {math.Exp, -104, 89},
+	// Softmax gets values of at most 0.
+	"Softmax": {math.Exp, -32, 0},
+	// Gelu is its input times one of these, by the attribute "approximate".
+	"Gelu":     {func(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }, -9, 9},
+	"GeluTanh": {func(x float64) float64 { return (1 + math.Tanh(math.Sqrt(2/math.Pi)*(x+0.044715*x*x*x))) / 2 }, -9, 9},
 }
 
-// softmaxTable gets values of at most 0.
-var softmaxTable = table{math.Exp, -32, 0}
-
-// lookUp stores each table once, under key.
-func (c *converter) lookUp(key string, t table, input string) string {
+// lookUp stores each table once. For Precise, and for the wide range of Exp, it adds the linear term around the nearest point.
+func (c *converter) lookUp(tableName, input string) string {
+	t := tables[tableName]
 	scale := float32((t.maximum - t.minimum) / math.MaxUint16)
 	zeroPoint := uint16(math.Round(-t.minimum / float64(scale)))
-	stored := form{name: "exact/table/" + key}
-	if c.forms[stored] == "" {
-		values := make([]float32, math.MaxUint16+1)
-		for index := range values {
-			values[index] = float32(t.function(float64(scale) * float64(index-int(zeroPoint))))
+	quantization := []string{c.addScalar(scale), c.addConstant(ort.TypeUint16, zeroPoint)}
+	level := c.apply(microsoftDomain+".QuantizeLinear", input, quantization[0], quantization[1])
+	index := c.cast(level, ort.TypeInt32)
+	gather := func(key string, function func(float64) float64) string {
+		stored := form{name: "exact/table/" + key}
+		if c.forms[stored] == "" {
+			values := make([]float32, math.MaxUint16+1)
+			for index := range values {
+				values[index] = float32(function(float64(scale * float32(index-int(zeroPoint)))))
+			}
+			c.forms[stored] = c.addConstant(ort.TypeFloat32, values, int64(len(values)))
 		}
-		c.forms[stored] = c.addConstant(ort.TypeFloat32, values, int64(len(values)))
+		return c.apply("Gather", c.forms[stored], index)
 	}
-	index := c.apply(microsoftDomain+".QuantizeLinear", input, c.addScalar(scale), c.addConstant(ort.TypeUint16, zeroPoint))
-	return c.apply("Gather", c.forms[stored], c.cast(index, ort.TypeInt32))
+	result := gather(tableName, t.function)
+	if c.precision != Precise && tableName != "Exp" {
+		return result
+	}
+	slopes := gather(tableName+"/slope", func(x float64) float64 {
+		return min((t.function(x+float64(scale)/2)-t.function(x-float64(scale)/2))/float64(scale), math.MaxFloat32)
+	})
+	distance := c.apply("Sub", input, c.apply(microsoftDomain+".DequantizeLinear", level, quantization[0], quantization[1]))
+	return c.apply("Add", result, c.apply("Mul", slopes, c.apply("Min", c.apply("Max", distance, c.addScalar(-scale)), c.addScalar(scale))))
 }
 
 // convertElementwise keeps the channels last if an input has them there.
@@ -59,18 +76,30 @@ func (c *converter) convertElementwise(node *onnxv1.Node) {
 func (c *converter) computeElementwise(node *onnxv1.Node, inputs []string, isChannelsLast bool) string {
 	switch x := inputs[0]; node.Operator {
 	case "Sigmoid", "Tanh", "Erf", "Exp":
-		return c.lookUp(node.Operator, tables[node.Operator], x)
+		return c.lookUp(node.Operator, x)
 	case "Gelu":
-		// The other setting of "approximate" differs by less than 0.0005.
-		return c.apply("Mul", x, c.lookUp("Gelu", table{func(x float64) float64 { return (1 + math.Erf(x/math.Sqrt2)) / 2 }, -8, 8}, x))
+		if string(findAttribute(node, "approximate").GetStringValue()) == "tanh" {
+			return c.apply("Mul", x, c.lookUp("GeluTanh", x))
+		}
+		return c.apply("Mul", x, c.lookUp("Gelu", x))
 	case "HardSigmoid":
 		return c.computeHardSigmoid(x, getFloat(node, "alpha", 0.2), getFloat(node, "beta", 0.5))
 	case "HardSwish":
 		return c.apply("Mul", x, c.computeHardSigmoid(x, 1.0/6, 0.5))
+	case "Div":
+		return c.computeQuotient(node, x, inputs[1])
 	case "Sqrt":
+		// The slope at 0 is infinite, but an error of one step grows only to the root of that step.
+		source := c.tensors[node.Inputs[0]]
+		c.watchGain(source.Shape, func() string { return c.apply("Add", x, c.addScalar(source.Maximum/math.MaxInt16)) })
 		return c.computeSquareRoot(x)
 	case "Pow":
-		requireSupport(slices.Equal(c.readConstant(node.Inputs[1]), []float32{2}), "its exponent must be 2")
+		if exponent := node.Inputs[1]; c.tensors[exponent].ElementType == ort.TypeFloat32 {
+			requireSupport(slices.Equal(c.readConstant(exponent), []float32{2}), "its exponent must be 2")
+		} else {
+			requireSupport(slices.Equal(c.readIntegers(exponent), []int64{2}), "its exponent must be 2")
+		}
+		requireSupport(c.getRank(node.Outputs[0]) == c.getRank(node.Inputs[0]), "its exponent must not have more axes than its base")
 		return c.apply("Mul", x, x)
 	case "Concat":
 		if isChannelsLast {

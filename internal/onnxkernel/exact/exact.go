@@ -6,18 +6,21 @@
 //   - Every other node rounds once, as IEEE 754 prescribes, or only selects and moves values.
 //   - Transcendental functions are tables.
 //
-// A graph with any other operator is refused.
+// A graph with any other operator is refused. The new graph has further outputs, an [onnxkernel.Guard], which show whether
+// an operation had no defined result for an image, and whether its rounding error may be larger than for the samples.
 package exact
 
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kaldmark-port/tallyport/internal/gen/onnxv1"
+	"github.com/kaldmark-port/tallyport/internal/onnxkernel"
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel/ort"
 )
 
@@ -29,6 +32,8 @@ const (
 	Int8 Precision = "int8"
 	// Wide has integers of up to 16 bits, scaled anew for each input, and sums them in floating point.
 	Wide Precision = "wide"
+	// Precise is about as accurate as float32, and several times slower than Wide. It computes the images that their guards do not accept.
+	Precise Precision = "precise"
 )
 
 // minOperatorSet is the first version in which Min and Max broadcast.
@@ -45,6 +50,9 @@ type converter struct {
 	forms map[form]string
 	// fusedOutputs has the outputs of nodes that became part of an earlier one.
 	fusedOutputs map[string]bool
+	// mayHaveNaN is set for the tensors of source that can hold a NaN which no check of guard would find.
+	mayHaveNaN map[string]bool
+	guard      onnxkernel.Guard
 }
 
 type unsupportedError string
@@ -62,8 +70,11 @@ func findConversion(node *onnxv1.Node) func(*converter, *onnxv1.Node) {
 	}
 	switch node.Operator {
 	case "Reshape", "Flatten", "Transpose", "Squeeze", "Unsqueeze", "Split", "Slice", "Gather", "GatherElements", "Pad", "Expand", "Tile", "Identity",
-		"DepthToSpace", "SpaceToDepth", "Cast", "ArgMax", "ArgMin", "TopK", "ReduceMax", "ReduceMin", "GlobalMaxPool", "Where", "Greater", "Less", "Equal", "Not", "And", "Or":
+		"DepthToSpace", "SpaceToDepth", "ArgMax", "ArgMin", "TopK", "ReduceMax", "ReduceMin", "GlobalMaxPool", "Where",
+		"Greater", "GreaterOrEqual", "Less", "LessOrEqual", "Equal", "Not", "And", "Or", "Xor":
 		return (*converter).copyNode
+	case "Cast":
+		return (*converter).convertCast
 	case "Add", "Sub", "Mul", "Div", "Max", "Min", "Abs", "Neg", "Floor", "Ceil", "Relu", "LeakyRelu", "PRelu", "Clip", "Concat",
 		"HardSigmoid", "HardSwish", "Sigmoid", "Tanh", "Erf", "Exp", "Gelu", "Sqrt", "Pow":
 		return (*converter).convertElementwise
@@ -117,16 +128,18 @@ func getOperatorSet(model *onnxv1.Model) (version int64) {
 	return version
 }
 
-// Convert takes a model with one input and folded constants, which has passed CheckOperators.
-func Convert(model *onnxv1.Model, calibration Calibration, precision Precision) (converted *onnxv1.Model, err error) {
+// Convert takes a model with one input and folded constants, which has passed CheckOperators. The guard has no limits yet.
+func Convert(model *onnxv1.Model, calibration Calibration, precision Precision) (converted *onnxv1.Model, guard onnxkernel.Guard, err error) {
 	source := model.Graph
 	c := &converter{
-		graphBuilder: graphBuilder{&onnxv1.Graph{Name: "exact", Inputs: source.Inputs, Outputs: source.Outputs}, getOperatorSet(model)},
-		source:       source, precision: precision, tensors: maps.Clone(calibration),
+		graphBuilder: graphBuilder{&onnxv1.Graph{Name: "exact", Inputs: source.Inputs, Outputs: slices.Clone(source.Outputs)}, getOperatorSet(model)},
+		source:       source, precision: precision, tensors: calibration.addHeadroom(), mayHaveNaN: map[string]bool{},
 		constants: map[string]*onnxv1.Tensor{}, forms: map[form]string{{name: source.Inputs[0].Name}: source.Inputs[0].Name}, fusedOutputs: map[string]bool{},
 	}
 	for _, constant := range source.Initializers {
 		c.constants[constant.Name], c.tensors[constant.Name] = constant, &TensorRange{ElementType: constant.ElementType, Shape: constant.Shape}
+		c.mayHaveNaN[constant.Name] = constant.ElementType == ort.TypeFloat32 &&
+			slices.ContainsFunc(c.readConstant(constant.Name), func(value float32) bool { return math.IsNaN(float64(value)) })
 	}
 	var node *onnxv1.Node
 	defer func() {
@@ -140,16 +153,19 @@ func Convert(model *onnxv1.Model, calibration Calibration, precision Precision) 
 	}()
 	for _, node = range source.Nodes {
 		if !c.fusedOutputs[node.Outputs[0]] {
-			findConversion(node)(c, node)
+			c.convertNode(node)
 		}
 	}
 	for _, output := range source.Outputs {
 		identity := &onnxv1.Node{Operator: "Identity", Inputs: []string{c.getValues(output.Name)}, Outputs: []string{output.Name}}
 		c.graph.Nodes = append(c.graph.Nodes, identity)
 	}
+	for _, name := range c.guard.ListOutputNames() {
+		c.graph.Outputs = append(c.graph.Outputs, &onnxv1.Value{Name: name})
+	}
 	return &onnxv1.Model{IrVersion: model.IrVersion, Graph: c.graph, OperatorSets: []*onnxv1.OperatorSet{
 		{Domain: proto.String(""), Version: c.operatorSet}, {Domain: proto.String(microsoftDomain), Version: 1},
-	}}, nil
+	}}, c.guard, nil
 }
 
 // TensorRange describes a tensor over all samples.
@@ -158,10 +174,28 @@ type TensorRange struct {
 	Shape       []int64
 	// The range always includes 0.
 	Minimum, Maximum float32
+	// No image exceeds an exact bound.
+	HasExactMinimum, HasExactMaximum bool
 }
 
 // Calibration has the input and each node's outputs, by name.
 type Calibration map[string]*TensorRange
+
+// addHeadroom returns a copy whose inexact bounds are wider, so that an image like the samples reaches neither of them.
+func (c Calibration) addHeadroom() Calibration {
+	const headroom = 1.25
+	widened := Calibration{}
+	for name, tensor := range c {
+		widened[name] = new(*tensor)
+		if !tensor.HasExactMaximum {
+			widened[name].Maximum = max(headroom*tensor.Maximum, -tensor.Minimum/64, minRange)
+		}
+		if !tensor.HasExactMinimum {
+			widened[name].Minimum = min(headroom*tensor.Minimum, -tensor.Maximum/64, -minRange)
+		}
+	}
+	return widened
+}
 
 // AddSample widens the range of a tensor.
 func (c Calibration) AddSample(name string, tensor ort.Tensor) error {

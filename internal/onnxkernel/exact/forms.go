@@ -66,7 +66,7 @@ func (c *converter) getForm(requested form) (result string) {
 	case requested.isQuantized:
 		requireSupport(constant == nil, "its input %q is constant", name)
 		values := form{name: name, isChannelsLast: c.forms[form{name: name, isChannelsLast: true}] != ""}
-		c.forms[form{name, true, values.isChannelsLast}] = c.addNode(microsoftDomain+".QuantizeLinear", append([]string{c.forms[values]}, c.addQuantization(name)...))
+		c.forms[form{name, true, values.isChannelsLast}] = c.watchSaturation(name, c.addNode(microsoftDomain+".QuantizeLinear", append([]string{c.forms[values]}, c.addQuantization(name)...)))
 		return c.getForm(requested)
 	default:
 		result = c.addNode(microsoftDomain+".DequantizeLinear", c.getQuantized(name, requested.isChannelsLast))
@@ -91,6 +91,24 @@ func (c *converter) readConstant(name string) []float32 {
 	_, err := binary.Decode(constant.RawData, binary.LittleEndian, values)
 	requireSupport(err == nil, "constant %q: %v", name, err)
 	return values
+}
+
+// readIntegers returns the elements of an int64 or int32 constant.
+func (c *converter) readIntegers(name string) (integers []int64) {
+	constant := c.constants[name]
+	elementBytes := map[int32]int{ort.TypeInt64: 8, ort.TypeInt32: 4}[constant.GetElementType()]
+	requireSupport(elementBytes != 0, "its input %q must be an integer constant", name)
+	for element := range slices.Chunk(constant.RawData, elementBytes) {
+		if elementBytes == 4 {
+			integers = append(integers, int64(int32(binary.LittleEndian.Uint32(element))))
+		} else {
+			integers = append(integers, int64(binary.LittleEndian.Uint64(element)))
+		}
+	}
+	for _, element := range constant.Int32Data {
+		integers = append(integers, int64(element))
+	}
+	return append(integers, constant.Int64Data...)
 }
 
 func (c *converter) getRank(name string) int { return len(c.tensors[name].Shape) }
@@ -124,5 +142,5 @@ func (c *converter) convertMaxPool(node *onnxv1.Node) {
 	}
 	attributes := slices.DeleteFunc(slices.Clone(node.Attributes), func(attribute *onnxv1.Attribute) bool { return attribute.Name == "storage_order" })
 	c.forms[form{node.Outputs[0], true, true}] = c.addNode(microsoftDomain+".NhwcMaxPool", []string{c.getForm(form{input, true, true})}, attributes...)
-	c.tensors[node.Outputs[0]] = &TensorRange{ort.TypeFloat32, c.tensors[node.Outputs[0]].Shape, c.tensors[input].Minimum, c.tensors[input].Maximum}
+	c.tensors[node.Outputs[0]].Minimum, c.tensors[node.Outputs[0]].Maximum = c.tensors[input].Minimum, c.tensors[input].Maximum
 }

@@ -47,6 +47,18 @@ func (g *graphBuilder) transpose(input string, permutation ...int64) string {
 	return g.addNode("Transpose", []string{input}, newInts("perm", permutation))
 }
 
+func (g *graphBuilder) flatten(input string) string {
+	return g.apply("Reshape", input, g.addConstant(ort.TypeInt64, []int64{-1}, 1))
+}
+
+// accumulate returns term if sum is empty.
+func (g *graphBuilder) accumulate(sum, term string) string {
+	if sum == "" {
+		return term
+	}
+	return g.apply("Add", sum, term)
+}
+
 // reduce keeps the reduced axes, with size 1.
 func (g *graphBuilder) reduce(operator, input string, axes []int64) string {
 	if g.operatorSet >= 18 || g.operatorSet >= 13 && operator == "ReduceSum" {

@@ -28,6 +28,14 @@ func (c *converter) readWeights(name string, axis int) weights {
 	return weights{values, shape, axis, ort.CountElements(shape[axis+1:])}
 }
 
+func (c *converter) readBiases(name string) []float32 {
+	biases := c.readConstant(name)
+	for _, bias := range biases {
+		requireSupport(math.Abs(float64(bias)) <= math.MaxFloat32, "its biases are not finite")
+	}
+	return biases
+}
+
 func (w *weights) getChannel(index int) int { return index / w.channelStride % int(w.shape[w.axis]) }
 
 // measureChannels returns the largest magnitude in each channel, and the sum of the magnitudes.
@@ -71,14 +79,14 @@ func (c *converter) convolveInt8(node *onnxv1.Node) {
 	steps, biases := w.computeInt8Steps(), make([]int32, w.shape[0])
 	if name := getInput(node, 2); name != "" {
 		inputScale, _ := c.getQuantization(node.Inputs[0])
-		for channel, bias := range c.readConstant(name) {
+		for channel, bias := range c.readBiases(name) {
 			steps[channel] = max(steps[channel], max(bias, -bias)/inputScale/maxInt32Bias)
 			biases[channel] = int32(math.Round(float64(bias) / float64(inputScale) / float64(steps[channel])))
 		}
 	}
 	inputs := slices.Concat(c.getQuantized(node.Inputs[0], true), c.addInt8Weights(roundWeights[int8](w, steps), w.shape, steps),
 		c.addQuantization(output), []string{c.addConstant(ort.TypeInt32, biases, w.shape[0])})
-	c.forms[form{output, true, true}] = c.addNode(microsoftDomain+".QLinearConv", inputs, append(slices.Clip(node.Attributes), newInt("channels_last", 1))...)
+	c.forms[form{output, true, true}] = c.watchSaturation(output, c.addNode(microsoftDomain+".QLinearConv", inputs, append(slices.Clip(node.Attributes), newInt("channels_last", 1))...))
 }
 
 // addInt8Weights returns the weights, their steps and their zero point.
@@ -94,15 +102,29 @@ func (c *converter) fuseActivation(name string) string {
 		return name
 	}
 	reader := readers[0]
-	lowerBound := getFloat(reader, "min", float32(math.Inf(-1)))
-	if bound := getInput(reader, 1); reader.Operator == "Clip" && c.constants[bound] != nil && (getInput(reader, 2) == "" || c.constants[reader.Inputs[2]] != nil) {
-		lowerBound = c.readConstant(bound)[0]
+	lowerBound, upperBound := float32(0), float32(math.MaxFloat32)
+	if reader.Operator == "Clip" {
+		lowerBound, upperBound = c.readClipBound(reader, "min", 1, -upperBound), c.readClipBound(reader, "max", 2, upperBound)
 	}
-	if reader.Operator != "Relu" && (reader.Operator != "Clip" || lowerBound != 0) {
+	if reader.Operator != "Relu" && reader.Operator != "Clip" || lowerBound != 0 || !(upperBound >= minRange) {
 		return name
 	}
+	output := c.tensors[reader.Outputs[0]]
+	output.Minimum, output.HasExactMinimum = 0, true
+	output.Maximum, output.HasExactMaximum = min(output.Maximum, upperBound), output.Maximum >= upperBound
 	c.fusedOutputs[reader.Outputs[0]] = true
 	return reader.Outputs[0]
+}
+
+// readClipBound returns NaN for a bound that depends on the image.
+func (c *converter) readClipBound(node *onnxv1.Node, attributeName string, inputIndex int, defaultValue float32) float32 {
+	switch name := getInput(node, inputIndex); {
+	case name == "":
+		return getFloat(node, attributeName, defaultValue)
+	case c.constants[name] != nil:
+		return c.readConstant(name)[0]
+	}
+	return float32(math.NaN())
 }
 
 // convolveWide divides the 24 bits of float32 between the values and the weights: the largest value, times the sum of a
@@ -118,24 +140,40 @@ func (c *converter) convolveWide(node *onnxv1.Node) {
 	// Rounding adds at most a half to each weight.
 	weightBudget := float64(maxExactSum/maxLevel) - termCount/2 - 1
 	requireSupport(weightBudget > termCount, "it has %v weights for each output", termCount)
-	var steps []float32
-	_, sums := w.measureChannels()
-	for _, sum := range sums {
-		steps = append(steps, float32(max(sum, minRange)/weightBudget))
+	valueLimbs, result := c.roundToLimbs(c.getValues(node.Inputs[0]), maxLevel), ""
+	for weightIndex := range c.countLimbs(weightLimbCount) {
+		integers, steps := w.takeLimb(weightBudget)
+		constant, channelSteps := c.addConstant(ort.TypeFloat32, integers, w.shape...), c.addChannelValues(slices.Repeat(steps, groupCount), len(w.shape))
+		// The product of the two last limbs is below the rounding error of the others.
+		for _, part := range valueLimbs[:len(valueLimbs)-weightIndex] {
+			scales := c.apply("Mul", channelSteps, part.step)
+			c.checkFinite(scales)
+			result = c.accumulate(result, c.apply("Mul", c.addNode(node.Operator, []string{part.integers, constant}, node.Attributes...), scales))
+		}
 	}
-	integers, inputStep := c.roundToIntegers(c.getValues(node.Inputs[0]), maxLevel, ort.TypeFloat32)
-	products := c.addNode(node.Operator, []string{integers, c.addConstant(ort.TypeFloat32, roundWeights[float32](w, steps), w.shape...)}, node.Attributes...)
-	result := c.apply("Mul", products, c.apply("Mul", c.addChannelValues(slices.Repeat(steps, groupCount), len(w.shape)), inputStep))
 	if name := getInput(node, 2); name != "" {
-		result = c.apply("Add", result, c.addChannelValues(c.readConstant(name), len(w.shape)))
+		result = c.apply("Add", result, c.addChannelValues(c.readBiases(name), len(w.shape)))
 	}
 	c.setValues(node, result)
 }
 
+// takeLimb rounds each channel to integers whose magnitudes add up to about budget, and leaves the rounding errors in w.
+func (w *weights) takeLimb(budget float64) (integers, steps []float32) {
+	_, sums := w.measureChannels()
+	for _, sum := range sums {
+		steps = append(steps, float32(max(sum, minPeak)/budget))
+	}
+	integers = roundWeights[float32](*w, steps)
+	for index, integer := range integers {
+		w.values[index] = float32(float64(w.values[index]) - float64(integer)*float64(steps[w.getChannel(index)]))
+	}
+	return integers, steps
+}
+
 func (c *converter) convertMatrixProduct(node *onnxv1.Node) {
-	requireSupport(getInt(node, "transA", 0) == 0 && c.tensors[node.Inputs[0]].ElementType == ort.TypeFloat32, "its first input must be float32, and not transposed")
+	requireSupport(c.tensors[node.Inputs[0]].ElementType == ort.TypeFloat32, "its first input must be float32")
 	var result string
-	if right := node.Inputs[1]; c.precision == Int8 && c.constants[right] != nil && c.getRank(right) == 2 {
+	if right := node.Inputs[1]; c.precision == Int8 && c.constants[right] != nil && c.getRank(right) == 2 && getInt(node, "transA", 0) == 0 {
 		result = c.multiplyInt8(node)
 	} else {
 		result = c.multiplyWide(node)
@@ -164,11 +202,30 @@ func (c *converter) multiplyInt8(node *onnxv1.Node) string {
 	return c.apply(microsoftDomain+".MatMulIntegerToFloat", left[0], right[0], left[1], right[1], left[2], right[2])
 }
 
+// multiplyWide rounds each row of the left matrix, and each column of the right one, to half of the bits of an exact float64 sum.
 func (c *converter) multiplyWide(node *onnxv1.Node) string {
-	values := c.getValues(node.Inputs[1])
-	if getInt(node, "transB", 0) != 0 {
-		values = c.transpose(values, 1, 0)
+	left, right, leftShape := c.getValues(node.Inputs[0]), c.getValues(node.Inputs[1]), c.tensors[node.Inputs[0]].Shape
+	termCount := leftShape[len(leftShape)-1]
+	if getInt(node, "transA", 0) != 0 {
+		left, termCount = c.transpose(left, 1, 0), leftShape[0]
 	}
-	right, rightStep := c.roundToIntegers(values, math.MaxInt16, ort.TypeFloat64)
-	return c.apply("Mul", c.sumExactly(c.getValues(node.Inputs[0]), func(left string) string { return c.apply("MatMul", left, right) }), rightStep)
+	if getInt(node, "transB", 0) != 0 {
+		right = c.transpose(right, 1, 0)
+	}
+	splitIntoLimbs := func(values string, axis int) (limbs []string) {
+		for index := range c.countLimbs(weightLimbCount) {
+			if index > 0 {
+				values = c.apply("Sub", values, c.cast(limbs[index-1], ort.TypeFloat32))
+			}
+			limbs = append(limbs, c.roundToGrid(values, []int64{int64(axis)}, countSumBits(int(termCount))/2))
+		}
+		return limbs
+	}
+	rightLimbs, sum := splitIntoLimbs(right, max(c.getRank(node.Inputs[1])-2, 0)), ""
+	for _, leftLimb := range splitIntoLimbs(left, len(leftShape)-1) {
+		for _, rightLimb := range rightLimbs {
+			sum = c.accumulate(sum, c.apply("MatMul", leftLimb, rightLimb))
+		}
+	}
+	return c.cast(sum, ort.TypeFloat32)
 }

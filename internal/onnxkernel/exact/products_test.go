@@ -27,7 +27,7 @@ func TestNoInputOverflowsAConvolution(t *testing.T) {
 		}
 		tensor := &TensorRange{Shape: shape, Maximum: 1}
 		convert := func(precision Precision) (readInput func(operator string, index int) *onnxv1.Tensor) {
-			converted, err := Convert(&onnxv1.Model{Graph: source}, Calibration{"x": tensor, "y": tensor}, precision)
+			converted, _, err := Convert(&onnxv1.Model{Graph: source}, Calibration{"x": tensor, "y": tensor}, precision)
 			require.NoError(t, err)
 			return func(operator string, index int) *onnxv1.Tensor {
 				nodes, constants := converted.Graph.Nodes, converted.Graph.Initializers

@@ -36,7 +36,8 @@ const (
 	releaseValue                     = 96
 	releaseTensorTypeAndShapeInfo    = 99
 	releaseSessionOptions            = 100
-	functionCount                    = 101
+	addSessionConfigEntry            = 130
+	functionCount                    = 131
 
 	logLevelFatal = 4
 )
@@ -142,6 +143,8 @@ func (r *Runtime) NewSession(model []byte, options Options) (*Session, error) {
 	defer r.release(releaseSessionOptions, settings)
 	if err := errors.Join(
 		r.call(setIntraOpNumThreads, settings, 1),
+		// This fusion moves the zeros of a Pad into the padding of a MaxPool, which counts as minus infinity.
+		r.call(addSessionConfigEntry, settings, uintptr(unsafe.Pointer(newCString("optimization.disable_specified_optimizers"))), uintptr(unsafe.Pointer(newCString("Pad_Fusion")))),
 		r.call(setSessionGraphOptimizationLevel, settings, uintptr(options.Optimization)),
 		r.call(setOptimizedModelFilePath, settings, uintptr(unsafe.Pointer(newCString(options.OptimizedPath)))),
 	); err != nil {
@@ -157,70 +160,87 @@ func (r *Runtime) NewSession(model []byte, options Options) (*Session, error) {
 // Close frees the session.
 func (s *Session) Close() { s.runtime.release(releaseSession, s.handle) }
 
-// Tensor is an output, whose elements are converted to float32.
+// Tensor is an output. It has Values if its ElementType is TypeFloat32, and otherwise Integers.
 type Tensor struct {
 	ElementType int32
 	Shape       []int64
 	Values      []float32
+	Integers    []int64
 }
 
-// Run returns the outputs in the order of Options.OutputNames.
-func (s *Session) Run(input []float32) (outputs []Tensor, err error) {
+// View is an output in onnxruntime's memory.
+type View struct {
+	elementType int32
+	shape       []int64
+	data        unsafe.Pointer
+}
+
+// VisitOutputs runs the model, and calls visit in the order of Options.OutputNames. A view is valid only during its call.
+func (s *Session) VisitOutputs(input []float32, visit func(index int, view View)) (err error) {
 	r, inputValue, outputValues := s.runtime, uintptr(0), make([]uintptr, len(s.outputNames))
 	defer runtime.KeepAlive(input)
 	if err := r.call(createTensorWithDataAsOrtValue, r.memoryInfo, uintptr(unsafe.Pointer(&input[0])), uintptr(len(input))*unsafe.Sizeof(input[0]),
 		uintptr(unsafe.Pointer(&s.inputShape[0])), uintptr(len(s.inputShape)), uintptr(TypeFloat32), uintptr(unsafe.Pointer(&inputValue))); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.release(releaseValue, inputValue)
 	if err := r.call(run, s.handle, 0, uintptr(unsafe.Pointer(&s.inputName)), uintptr(unsafe.Pointer(&inputValue)), 1,
 		uintptr(unsafe.Pointer(&s.outputNames[0])), uintptr(len(outputValues)), uintptr(unsafe.Pointer(&outputValues[0]))); err != nil {
-		return nil, err
+		return err
 	}
-	for _, value := range outputValues {
-		tensor, copyError := r.copyTensor(value)
+	for index, value := range outputValues {
+		view, viewError := r.openView(value)
+		if err = errors.Join(err, viewError); err == nil {
+			visit(index, view)
+		}
 		r.release(releaseValue, value)
-		outputs, err = append(outputs, tensor), errors.Join(err, copyError)
 	}
-	return outputs, err
+	return err
 }
 
-func (r *Runtime) copyTensor(value uintptr) (tensor Tensor, err error) {
+func (r *Runtime) openView(value uintptr) (view View, err error) {
 	var description, rank uintptr
-	var data unsafe.Pointer
 	if err := r.call(getTensorTypeAndShape, value, uintptr(unsafe.Pointer(&description))); err != nil {
-		return tensor, err
+		return view, err
 	}
 	defer r.release(releaseTensorTypeAndShapeInfo, description)
 	err = r.call(getDimensionsCount, description, uintptr(unsafe.Pointer(&rank)))
-	tensor.Shape = make([]int64, rank)
-	if err := errors.Join(err,
-		r.call(getDimensions, description, uintptr(unsafe.Pointer(unsafe.SliceData(tensor.Shape))), rank),
-		r.call(getTensorElementType, description, uintptr(unsafe.Pointer(&tensor.ElementType))),
-		r.call(getTensorMutableData, value, uintptr(unsafe.Pointer(&data))),
-	); err != nil {
-		return tensor, err
+	view.shape = make([]int64, rank)
+	err = errors.Join(err,
+		r.call(getDimensions, description, uintptr(unsafe.Pointer(unsafe.SliceData(view.shape))), rank),
+		r.call(getTensorElementType, description, uintptr(unsafe.Pointer(&view.elementType))),
+		r.call(getTensorMutableData, value, uintptr(unsafe.Pointer(&view.data))),
+	)
+	if err == nil && !slices.Contains([]int32{TypeFloat32, TypeInt64, TypeInt32, TypeUint8, TypeBool}, view.elementType) {
+		err = fmt.Errorf("a tensor has ONNX element type %d, expected float32, int64, int32, uint8 or bool", view.elementType)
 	}
-	switch count := CountElements(tensor.Shape); tensor.ElementType {
-	case TypeFloat32:
-		tensor.Values = slices.Clone(unsafe.Slice((*float32)(data), count))
-	case TypeInt64:
-		tensor.Values = convertElements[int64](data, count)
-	case TypeInt32:
-		tensor.Values = convertElements[int32](data, count)
-	case TypeUint8, TypeBool:
-		tensor.Values = convertElements[uint8](data, count)
-	default:
-		return tensor, fmt.Errorf("a tensor has ONNX element type %d, expected float32, int64, int32, uint8 or bool", tensor.ElementType)
-	}
-	return tensor, nil
+	return view, err
 }
 
-func convertElements[T int64 | int32 | uint8](data unsafe.Pointer, count int) (values []float32) {
-	for _, element := range unsafe.Slice((*T)(data), count) {
-		values = append(values, float32(element))
+// GetBytes returns the elements of a tensor of TypeUint8, without copying them.
+func (v View) GetBytes() []byte { return unsafe.Slice((*byte)(v.data), CountElements(v.shape)) }
+
+// Copy returns the elements in Go's memory.
+func (v View) Copy() Tensor {
+	tensor := Tensor{ElementType: v.elementType, Shape: v.shape}
+	switch count := CountElements(v.shape); v.elementType {
+	case TypeFloat32:
+		tensor.Values = slices.Clone(unsafe.Slice((*float32)(v.data), count))
+	case TypeInt64:
+		tensor.Integers = copyIntegers[int64](v.data, count)
+	case TypeInt32:
+		tensor.Integers = copyIntegers[int32](v.data, count)
+	default:
+		tensor.Integers = copyIntegers[uint8](v.data, count)
 	}
-	return values
+	return tensor
+}
+
+func copyIntegers[T int64 | int32 | uint8](data unsafe.Pointer, count int) (integers []int64) {
+	for _, element := range unsafe.Slice((*T)(data), count) {
+		integers = append(integers, int64(element))
+	}
+	return integers
 }
 
 // CountElements returns the product of shape.

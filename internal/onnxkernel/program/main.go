@@ -1,11 +1,11 @@
 // Command program is the executable of an ONNX kernel. tallyport-onnx builds it into the kernel's directory.
+// Given the path of an image, it measures what the model needs instead of serving requests.
 package main
 
 import (
 	"log"
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel"
 )
@@ -13,8 +13,9 @@ import (
 func main() {
 	runtime.GOMAXPROCS(1) // A run has one slot.
 	kernel, err := onnxkernel.Open(".")
-	if err == nil {
-		debug.FreeOSMemory() // onnxruntime has its own copy of the model.
+	if err == nil && len(os.Args) == 2 {
+		err = kernel.PrintUsage(os.Args[1], os.Stdout)
+	} else if err == nil {
 		err = kernel.Serve(os.Stdin, os.Stdout)
 	}
 	if err != nil {
