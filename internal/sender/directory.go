@@ -155,7 +155,7 @@ func (s *Sender) chooseRelay(excluded ...record.Endpoint) (_ record.Endpoint, is
 // assignLink reports whether d has got a link. Otherwise it waits for a discovery, or has gone to the seats.
 func (s *Sender) assignLink(d *Device) bool {
 	if s.stallCount >= maxFailedRelays {
-		s.startBypass()
+		s.startBypass(minBypassDuration)
 	}
 	if !s.CheckRelays(s.now) {
 		s.useSeats(d)
@@ -237,16 +237,20 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 	}
 	wasBypassed := s.isBypassed
 	hasFailed := s.isOnTrial && (s.failureCount > 0 || slices.ContainsFunc(s.links, func(l *Link) bool { return s.isOutrun(l, askedAt) }))
+	minDuration := minBypassDuration
 	if len(s.unavailableRelays) >= maxFailedRelays {
-		hasFailed, s.unavailableRelays = true, s.unavailableRelays[1:] // The next trial needs to fail only once.
+		// A relay that is cut off takes seconds to find that out again. The next trial needs to fail only once.
+		hasFailed, minDuration, s.unavailableRelays = true, avoidanceTimeout, s.unavailableRelays[1:]
 	}
 	s.forgiveRelays()
 	if s.failureCount, s.isOnTrial = 0, s.isOnTrial || !isRefresh; s.isListEmpty || hasFailed || wasBypassed {
-		s.startBypass()
+		s.startBypass(minDuration)
 	}
 	s.failSuspects(askedAt, nil)
 	if relay, isFound := s.chooseRelay(); isFound && wasBypassed {
-		s.getLink(relay) // Its greeting ends the bypass.
+		trial := s.getLink(relay)
+		trial.isTrial = true
+		s.sendPing(trial)
 	}
 	s.releaseWaiting()
 	for _, l := range slices.Clone(s.links) {
@@ -287,10 +291,10 @@ func (s *Sender) releaseWaiting() {
 	}
 }
 
-func (s *Sender) startBypass() {
+func (s *Sender) startBypass(minDuration time.Duration) {
 	if s.now >= s.nextTrialAt+maxBypassDuration {
 		s.bypassDuration = 0
 	}
-	s.bypassDuration = min(max(2*s.bypassDuration, minBypassDuration), maxBypassDuration)
+	s.bypassDuration = min(max(2*s.bypassDuration, minDuration), maxBypassDuration)
 	s.isBypassed, s.nextTrialAt, s.stallCount, s.failureCount = true, s.now+s.bypassDuration, 0, 0
 }

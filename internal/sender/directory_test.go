@@ -47,3 +47,19 @@ func TestBusyDeviceRefreshesItsListWithoutWaiting(t *testing.T) {
 	require.Equal(t, relays[1], second.link.Relay)
 	require.Equal(t, relays[0], first.link.Relay, "a relay that drains finishes its jobs")
 }
+
+// The seats omit a relay for a moment if it is too busy to report to its seat.
+func TestBypassEndsAtARelayWhoseLinkHasStayedOpen(t *testing.T) {
+	s, d, j, relays := New(1), new(Device), new(Job), []record.Endpoint{{Address: "a"}}
+	s.RestoreRelays(relays, 0)
+	s.Submit(1, d, j)
+	link := j.link
+	s.HandlePong(2, link)
+	s.ReviewAck(3, j, new(record.Assignment))
+	s.Finish(3, j)
+	s.HandleDiscovery(4, nil, true)
+	require.False(t, s.CheckRelays(2*minBypassDuration))
+	s.HandleDiscovery(2*minBypassDuration, relays, true)
+	s.HandlePong(2*minBypassDuration, link)
+	require.True(t, s.CheckRelays(2*minBypassDuration))
+}

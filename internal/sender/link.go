@@ -29,6 +29,8 @@ type Link struct {
 	isEstablished, isClosed, isSpare bool
 	// isUnlisted is true if the last discovery has omitted Relay, which then gets no further input.
 	isUnlisted bool
+	// isTrial is true while the relay's next pong would end a bypass, as a greeting does.
+	isTrial bool
 	// devices holds those whose link or nextLink this is, with the order of their arrival.
 	devices    map[*Device]uint64
 	lastSerial uint64

@@ -182,10 +182,12 @@ func (s *Sender) HandlePong(now time.Duration, l *Link) {
 	askedAt, isGreeting := l.pingedAt, !l.isEstablished
 	if l.pingedAt, l.answeredPingAt, l.isEstablished = 0, askedAt, true; isGreeting {
 		s.roundTrip.addSample(now, (now-askedAt)/dialRoundTrips)
-		s.isBypassed = s.isBypassed && s.isListEmpty
 	} else {
 		// One relay that pauses raises the timeouts of all only slowly.
 		s.roundTrip.addSample(now, min(now-askedAt, 2*s.getPingTimeout()))
+	}
+	if isGreeting || l.isTrial {
+		s.isBypassed, l.isTrial = s.isBypassed && s.isListEmpty, false
 	}
 	s.failSuspects(askedAt, l)
 	if isGreeting {

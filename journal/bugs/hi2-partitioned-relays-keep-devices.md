@@ -12,7 +12,7 @@ Found by a model that wrote none of the code.
 A device turns to the seats once three listed relays in a row have said so without an ack in between, and the seats have answered. Full queues and a stalled log still only refuse, since the seats would be no faster and would run the deadline during the upload.
 
 **What failed.** At first a relay said so only to the request after two failed bindings. One took over 2 s, so a lone device had moved on by then, and went from relay to relay. The simulator showed that in 9 of 200 seeds.
-The job whose binding fails now gets the notice itself.
+The job whose binding fails now gets the notice itself. Trials of the relays that began a second apart then delayed a backlog for over 20 s in 1 of 200 seeds, so the first now waits 10 s.
 
 **Test.** `TestFleetChangeSeeds`, `TestOnlyARelayWithoutRepliesIsCutOff`, `TestDeviceTurnsToTheSeatsFromRelaysThatAreCutOff`, `TestRelayWithAStaleDirectoryIsUnavailable`.
 

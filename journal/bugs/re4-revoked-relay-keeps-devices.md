@@ -19,6 +19,7 @@ What remains: a revoked relay gets the inputs that are in flight until its first
 A device that reaches no seat uses its old list.
 
 **What failed.** A discovery before the dial took six round trips, so the two run together.
+On an overloaded machine, `TestDeviceKeepsItsOrderWhenItsRelayFails` once kept its device at the seats for two minutes. The likely cause: only a greeting ended a bypass, and one that began with an empty list left the link open, so none came. A pong now ends it too (`TestBypassEndsAtARelayWhoseLinkHasStayedOpen`).
 
 **Test.** `TestRevokedRelayGetsOnlyTheNextJob`, `TestNextProcessAsksTheSeatsAfterAnAckThatNamesAnotherRelay`, `TestOldListOfRelaysServesOnlyWithoutSeats`, `TestBusyDeviceRefreshesItsListWithoutWaiting`.
 
