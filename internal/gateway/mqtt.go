@@ -153,8 +153,8 @@ func (s *mqttSource) handleMessage(received paho.PublishReceived) (bool, error) 
 		return true, nil
 	}
 	job, key, err := s.acceptMessage(deviceName, options, message, arrived)
-	for delay := ackInterval; errors.Is(err, outbox.ErrTooManyJobs) || errors.Is(err, outbox.ErrDiskFull); delay = min(2*delay, brokerRetryInterval) {
-		// No device has room. The broker keeps this message and the later ones.
+	for delay := ackInterval; isTemporary(err); delay = min(2*delay, brokerRetryInterval) {
+		// The broker keeps this message and the later ones.
 		s.reportWaiting(err)
 		if !precisetimer.SleepUnlessCanceled(link.ctx, delay) {
 			link.hasSkippedMessage = true
@@ -174,6 +174,11 @@ func (s *mqttSource) handleMessage(received paho.PublishReceived) (bool, error) 
 		}
 	})
 	return true, nil
+}
+
+// isTemporary reports whether err ends as the open jobs do, or once the disk has space.
+func isTemporary(err error) bool {
+	return errors.Is(err, outbox.ErrTooManyJobs) && !errors.Is(err, outbox.ErrDeviceStalled) || errors.Is(err, outbox.ErrDiskFull)
 }
 
 // reportWaiting counts each attempt as a refusal, as for a file that waits.

@@ -3,6 +3,8 @@ package outbox
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/client"
 )
@@ -10,8 +12,23 @@ import (
 // This file decides whether a new job fits. The disk must have room for all that the open jobs may still write, and no
 // device's jobs may take the others' part of a limit.
 
-// resultBytes is the disk space that an open job keeps for its result.
-const resultBytes = 4 << 10
+const (
+	// resultBytes is the disk space that an open job keeps for its result.
+	resultBytes = 4 << 10
+	// stalledSeconds is the number of seconds in which only others' jobs have ended, after which a device counts as stalled.
+	stalledSeconds = 120
+)
+
+// progressClock counts the seconds in which a job has ended, so it stands still in an outage. It is safe for concurrent use.
+type progressClock struct{ seconds, lastUnixSeconds atomic.Int64 }
+
+// recordEnd returns the new time.
+func (c *progressClock) recordEnd() int64 {
+	if now := time.Now().Unix(); c.lastUnixSeconds.Swap(now) != now {
+		return c.seconds.Add(1)
+	}
+	return c.seconds.Load()
+}
 
 // CheckDisk returns ErrDiskFull while new jobs are refused for that reason.
 func (o *Outbox) CheckDisk() error { return o.store.requireFreeBytes(o.computeMinFreeBytes()) }
@@ -32,6 +49,8 @@ func (d *device) checkCapacity(mayExceedDeviceLimit bool) error {
 	switch isExcess := d.openCount >= options.MaxDeviceOpenJobs; {
 	case errors.Is(d.dispatchError, client.ErrUnauthorized):
 		return d.dispatchError
+	case isExcess && o.progress.seconds.Load()-d.progressSeconds >= stalledSeconds:
+		return fmt.Errorf("%w: the limit for a device is %d, and %w", ErrTooManyJobs, options.MaxDeviceOpenJobs, ErrDeviceStalled)
 	case isExcess && (!mayExceedDeviceLimit || o.excessJobCount.Load() >= int64(options.MaxOpenJobs)):
 		return fmt.Errorf("%w: the limit for a device is %d", ErrTooManyJobs, options.MaxDeviceOpenJobs)
 	case isExcess:

@@ -28,6 +28,8 @@ type device struct {
 	openCount, unackedCount int
 	// regularCount and excessCount are the device's parts of the outbox's counts.
 	regularCount, excessCount int
+	// progressSeconds is the time of Outbox.progress at which the device last ended a job, or had none.
+	progressSeconds int64
 	// queue holds the open jobs that the SDK does not have. Only the dispatcher removes one.
 	queue         []*Job
 	isDispatching bool
@@ -65,7 +67,9 @@ func (d *device) addJob(index uint64, stored entry) *Job {
 
 func (d *device) openJob(job *Job) {
 	job.isDormant = false
-	d.openCount++
+	if d.openCount++; d.openCount == 1 {
+		d.progressSeconds = d.outbox.progress.seconds.Load()
+	}
 	d.updateJobCounts()
 	d.outbox.counters.openCount.Add(1)
 	d.queue = append(d.queue, job)
@@ -77,6 +81,7 @@ func (d *device) closeJob(job *Job) {
 	defer d.mutex.Unlock()
 	delete(d.jobs, job.key)
 	d.openCount--
+	d.progressSeconds = d.outbox.progress.recordEnd()
 	d.updateJobCounts()
 	d.outbox.counters.openCount.Add(-1)
 }

@@ -40,6 +40,8 @@ var (
 	ErrDiskFull = errors.New("the gateway's disk is full")
 	// ErrTooManyJobs reports a device or an outbox at its limit of open jobs.
 	ErrTooManyJobs = errors.New("too many open jobs")
+	// ErrDeviceStalled comes with ErrTooManyJobs if waiting for room may never end, as when no worker has the device's kernel.
+	ErrDeviceStalled = errors.New("none of its jobs ends, although those of others do")
 	// ErrInputTooLarge reports an input above the limit that was given to ReadInput.
 	ErrInputTooLarge = errors.New("the input is too large")
 	// ErrIncompleteInput reports an error of the source that was given to ReadInput.
@@ -83,6 +85,7 @@ type Outbox struct {
 	unwrittenBytes atomic.Int64
 	// regularJobCount and excessJobCount count the open jobs within and beyond their devices' limits.
 	regularJobCount, excessJobCount atomic.Int64
+	progress                        progressClock
 
 	ctx        context.Context
 	cancel     context.CancelFunc
