@@ -295,7 +295,7 @@ func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
 // submitFile returns an error if the claimed file must be submitted again.
 func (b *inbox) submitFile(ctx context.Context, root *os.Root, device *Device, file *inboxFile, content []byte) error {
 	b.observed[file.path] = file
-	if file.summary.isSplicedIn(content) {
+	if file.summary.isSplicedIn(content) || hasWrongUnitCount(content) {
 		b.warnSometimes(b.refuseFile(root, file, errSpliced))
 		return nil
 	}

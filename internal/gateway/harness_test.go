@@ -57,6 +57,8 @@ var (
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Run(os.Args[1:]))
+	} else if slices.Contains(os.Args, "-test.fuzzworker") { // It needs no cluster, and its parent has the lock.
+		os.Exit(m.Run())
 	}
 	// The tests mostly wait, one of them for a job's deadline. The command line can override this.
 	_ = flag.Set("test.parallel", "8")

@@ -41,7 +41,7 @@ var temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filep
 var (
 	errStillWritten      = errors.New("it is still being written")
 	errWritersUnknown    = errors.New("the system does not tell whether it is open for writing")
-	errSpliced           = fmt.Errorf("%w: an upload overwrote the start of an earlier image of this name, and left its end", outbox.ErrIncompleteInput)
+	errSpliced           = fmt.Errorf("%w: the image's start and end do not belong together, as after an interrupted overwrite", outbox.ErrIncompleteInput)
 	errDirectoryReadOnly = errors.New("the gateway may not write to its directory; give that a default ACL, or the uploading user a umask of 002")
 	errTruncated         = errors.New("it is empty, or an image without its end; it waits for the rest")
 )

@@ -11,7 +11,7 @@ import (
 )
 
 // This file recognizes an upload that overwrote an image in place, and broke off. That leaves the start of one image and the
-// end of another, which can be a valid file. Only a comparison with the earlier image shows it.
+// end of another, which can be a valid file. A comparison with the earlier image shows it in any case.
 
 const (
 	// imageTailBytes of compressed data are the same, at the same offset, in no two photos.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"image"
 	"image/jpeg"
+	"image/png"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -41,37 +42,53 @@ func overwriteFile(t *testing.T, path string, content []byte, isComplete bool, b
 	}
 }
 
+func convertToPNG(t *testing.T, photo []byte) []byte {
+	picture, err := jpeg.Decode(bytes.NewReader(photo))
+	require.NoError(t, err)
+	var file bytes.Buffer
+	require.NoError(t, png.Encode(&file, picture))
+	return file.Bytes()
+}
+
 func TestAbortedOverwriteIsNotCertified(t *testing.T) {
 	first, second := newPhoto(t, 1, 256), newPhoto(t, 2, 128)
-	for name, isComplete := range map[string]bool{"aborted": false, "complete": true} {
+	for name, test := range map[string]struct {
+		first, written []byte
+		isComplete     bool
+	}{
+		"JPEG":      {first, second[:len(second)/2], false},
+		"PNG":       {convertToPNG(t, first), convertToPNG(t, second)[:10_000], false},
+		"complete":  {first, second, true},
+		"same file": {first, first, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWatchedDirectory(t)
-			written := second
-			if !isComplete {
-				written = second[:len(second)/2]
-			}
-			overwriteFile(t, w.writeInput("a.jpg", first), written, isComplete, func() {
+			overwriteFile(t, w.writeInput("a", test.first), test.written, test.isComplete, func() {
 				w.startInProcess()
 				w.waitForMetric("waiting_files 1")
 			})
-			if result := w.readFile("results/a.jpg.json"); isComplete {
-				w.verifyCertificate(result, second)
+			if result := w.readFile("results/a.json"); test.isComplete {
+				w.verifyCertificate(result, test.written)
 			} else {
 				require.Equal(t, "incomplete_input", parseNotice(t, result).Code)
-				require.Equal(t, slices.Concat(written, first[len(written):]), w.readFile("failed/a.jpg"))
+				require.Equal(t, slices.Concat(test.written, test.first[len(test.written):]), w.readFile("failed/a"))
 			}
 		})
 	}
 }
 
-// The file is the same as if the device had uploaded it whole.
+// The gateway starts after the overwrites. Both photos of a.jpg have equally many units in the overwritten part, so it is a valid image.
 func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
-	w, second := newWatchedDirectory(t), newPhoto(t, 2, 256)
-	overwriteFile(t, w.writeInput("a.jpg", newPhoto(t, 1, 256)), second[:len(second)/2], false, func() {})
+	w, first := newWatchedDirectory(t), newPhoto(t, 1, 256)
+	overwriteFile(t, w.writeInput("b.jpg", first), newPhoto(t, 2, 512)[:len(first)/2], false, func() {})
+	second := slices.Clone(first)
+	second[bytes.Index(second, []byte("\xff\xdb"))+5]++ // The first quantization step.
+	overwriteFile(t, w.writeInput("a.jpg", first), second[:len(first)/2], false, func() {})
 	w.startInProcess()
+	require.Equal(t, "incomplete_input", parseNotice(t, w.readFile("results/b.jpg.json")).Code)
 	var violation error
 	if result := parseNotice(t, w.readFile("results/a.jpg.json")); result.Status == "certified" {
-		violation = fmt.Errorf("job %s has parts of two photos", result.JobID)
+		violation = fmt.Errorf("job %s has an upload that broke off", result.JobID)
 	}
 	knownbug.ExpectFailure(t, "US2", violation)
 }
