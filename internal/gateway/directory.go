@@ -296,7 +296,9 @@ func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
 func (b *inbox) submitFile(ctx context.Context, root *os.Root, device *Device, file *inboxFile, content []byte) error {
 	b.observed[file.path] = file
 	if file.summary.isSplicedIn(content) || hasWrongUnitCount(content) {
-		b.warnSometimes(b.refuseFile(root, file, errSpliced))
+		// Like any upload that broke off, it gets no result, so the device's retry gets that name.
+		b.logger.Warn("a file fails", "device", b.deviceName, "path", file.getName(), "reason", b.reportRefusal(sourceDirectory, "", errSpliced).Reason)
+		b.warnSometimes(b.moveToFailed(root, file.path))
 		return nil
 	}
 	name := file.getName()

@@ -49,7 +49,7 @@ func measureJPEG(content []byte) (headerBytes, imageBytes int, lastImageOffset i
 	var indexOffset int
 	// A thumbnail has an end marker too, so skip the segments before the first scan.
 	rest := content[min(len(content), 2):]
-	for len(rest) >= 4 && rest[0] == 0xff && rest[1] != jpegScanMarker {
+	for len(rest) >= 4 && rest[0] == 0xff && rest[1] != jpegScanMarker && rest[1] != jpegEnd[1] {
 		if rest[1] == 0xff { // A fill byte.
 			rest = rest[1:]
 			continue

@@ -67,11 +67,11 @@ func TestAbortedOverwriteIsNotCertified(t *testing.T) {
 				w.startInProcess()
 				w.waitForMetric("waiting_files 1")
 			})
-			if result := w.readFile("results/a.json"); test.isComplete {
-				w.verifyCertificate(result, test.written)
+			if test.isComplete {
+				w.verifyCertificate(w.readFile("results/a.json"), test.written)
 			} else {
-				require.Equal(t, "incomplete_input", parseNotice(t, result).Code)
 				require.Equal(t, slices.Concat(test.written, test.first[len(test.written):]), w.readFile("failed/a"))
+				require.EqualValues(t, 1, w.runFile("a", second).JobID.Sequence)
 			}
 		})
 	}
@@ -85,10 +85,11 @@ func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
 	second[bytes.Index(second, []byte("\xff\xdb"))+5]++ // The first quantization step.
 	overwriteFile(t, w.writeInput("a.jpg", first), second[:len(first)/2], false, func() {})
 	w.startInProcess()
-	require.Equal(t, "incomplete_input", parseNotice(t, w.readFile("results/b.jpg.json")).Code)
+	w.waitForFiles("inbox/*", 0)
+	require.FileExists(t, filepath.Join(w.path, "failed", "b.jpg"))
 	var violation error
-	if result := parseNotice(t, w.readFile("results/a.jpg.json")); result.Status == "certified" {
-		violation = fmt.Errorf("job %s has an upload that broke off", result.JobID)
+	if result, err := os.ReadFile(filepath.Join(w.path, "results", "a.jpg.json")); err == nil {
+		violation = fmt.Errorf("job %s has an upload that broke off", parseNotice(t, result).JobID)
 	}
 	knownbug.ExpectFailure(t, "US2", violation)
 }
