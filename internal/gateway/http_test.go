@@ -172,7 +172,9 @@ func TestJobWaitsForItsDevicesEnrollment(t *testing.T) {
 		pending := parseNotice(t, f.requireResponse(http.StatusAccepted, device, "/v1/jobs?wait=5m&key="+key, bytes.NewReader(input)).body)
 		require.Contains(t, pending.Reason, "not authorized")
 		f.requireResponse(http.StatusForbidden, device, "/v1/jobs", bytes.NewReader(input))
-		f.enrollDevices("--replace")
+		_, row, _ := strings.Cut(f.runCommand("", "gateway", "list", "--config", f.configPath), device.name+",")
+		publicKey, _, _ := strings.Cut(row, ",")
+		f.runCommand("", "device", "enroll", "--config", getSeatConfigPath(), "--name", device.name, "--public-key", publicKey, "--replace")
 		f.waitForStatusCode(http.StatusOK, device, "/v1/jobs/"+key)
 		require.EqualValues(t, index+1, f.collectJob(device, key, input).JobID.Sequence)
 		if index == 0 { // The second job finds a device that the SDK has used.
