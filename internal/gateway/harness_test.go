@@ -224,6 +224,20 @@ func (f *fixture) waitUntilAccepting(address string) {
 	})
 }
 
+// waitUntilClosed outlasts the copy of a listener that another test's child process holds between its fork and its exec.
+func waitUntilClosed(addresses ...string) {
+	for _, address := range addresses {
+		for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+			connection, err := net.Dial("tcp", address)
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				break
+			} else if err == nil {
+				connection.Close()
+			}
+		}
+	}
+}
+
 // startInProcess runs a gateway on f.disk and f.uplink.
 func (f *fixture) startInProcess(edits ...func(*config.Gateway)) (stop func()) {
 	settings, err := config.Loader{Overrides: config.Overrides{config.MetricsAddress: {Value: f.metricsAddress}}}.LoadGateway(f.configPath)
@@ -238,6 +252,7 @@ func (f *fixture) startInProcess(edits ...func(*config.Gateway)) (stop func()) {
 		f.httpClient.CloseIdleConnections()
 		cancel()
 		require.NoError(f.t, <-result)
+		waitUntilClosed(f.address, f.metricsAddress)
 	})
 	f.t.Cleanup(stop)
 	f.waitUntilAccepting(f.address)
