@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
 )
 
@@ -85,4 +87,18 @@ func TestLastCharacterOfAnotherToneIsNotDropped(t *testing.T) {
 			return p.text, p.read(t)
 		})
 	}
+}
+
+// Neither remnant of the character is half as high as the line, or resembles a glyph.
+func TestInvertedCharacterInTwoPiecesIsNotDropped(t *testing.T) {
+	t.Parallel()
+	const cellSize = 6
+	picture := sample.DrawPlate("CSQU305438 7", cellSize)
+	fillBox(picture, image.Rect(69*cellSize, 5*cellSize, 74*cellSize, 9*cellSize), 255)
+	for offset, luminance := range picture.Pix {
+		if offset%picture.Stride >= 68*cellSize {
+			picture.Pix[offset] = 255 - luminance
+		}
+	}
+	require.Empty(t, readPlate(t, sample.EncodePNG(picture)).Text)
 }

@@ -112,6 +112,9 @@ func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance,
 		if height > tolerance && abs(base-background) <= tolerance && 3*height >= origin.contrast && !s.areSpots(origin, offset, []int{row}, base) {
 			return true
 		}
+		if distance <= maxSeparatorHeights*origin.window.Dy() && s.showsInvertedStroke(origin, offset) {
+			return true
+		}
 		if index := (abs(offset) + advance/2) / advance; 2*height > tolerance && index > checkedIndex {
 			if checkedIndex = index; s.showsFaintGlyph(origin.window, direction*index*advance) {
 				return true
@@ -124,6 +127,14 @@ func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance,
 		}
 	}
 	return coveredWidth >= (font.Width-1)*origin.getCellSize() && blankWidth >= 4*step && !s.isEnclosed(origin, tolerance)
+}
+
+// showsInvertedStroke reports whether the column at offset crosses a stroke of the other polarity, as that of a damaged character on a panel.
+func (s *spaceScanner) showsInvertedStroke(origin *glyph, offset int) bool {
+	inverted := spaceScanner{lineView: lineView{s.plane, s.class ^ (classDark | classLight), s.slope}, errorLimit: s.errorLimit}
+	column := inverted.measureColumn(origin, offset, 0)
+	row, height := column.findRidge(s.contains(s.locateCell(origin, offset, 0)), s.contains(s.locateCell(origin, offset, font.Height+1)))
+	return 2*height >= origin.contrast && !inverted.areSpots(origin, offset, []int{row}, column[row]-height)
 }
 
 // isEnclosed reports whether a frame also lies above and below origin, and not only beside it.
