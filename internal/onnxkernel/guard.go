@@ -39,7 +39,7 @@ func (g *Guard) ListOutputNames() []string {
 // Result is one run of a graph.
 type Result struct {
 	Outputs []ort.Tensor
-	// Statistics has the input's flatness, and then the values of Guard.Statistics.
+	// Statistics has the input's texture and its reciprocal, and then the values of Guard.Statistics.
 	Statistics               []float32
 	IsUndefined, IsSaturated bool
 }
@@ -56,7 +56,8 @@ func (g *Guard) Accepts(result Result) bool {
 
 // RunGraph takes a session that was opened with GetSessionOptions(guard).
 func (s *Settings) RunGraph(session *ort.Session, guard *Guard, input []float32) (Result, error) {
-	result := Result{Statistics: []float32{s.measureFlatness(input)}}
+	texture := s.measureTexture(input)
+	result := Result{Statistics: []float32{texture, 1 / texture}}
 	checksEnd := len(s.OutputNames) + len(guard.Checks)
 	statisticsEnd := checksEnd + len(guard.Statistics)
 	err := session.VisitOutputs(input, func(index int, view ort.View) {
@@ -76,9 +77,9 @@ func (s *Settings) RunGraph(session *ort.Session, guard *Guard, input []float32)
 	return result, err
 }
 
-// measureFlatness returns the reciprocal root of the summed differences between consecutive pixels. In a flat image all
-// positions have the same rounding error, so pooling does not average it out.
-func (s *Settings) measureFlatness(input []float32) float32 {
+// measureTexture returns the root of the summed differences between consecutive pixels. In a flat image or a test pattern
+// many positions have the same rounding error, so pooling does not average it out.
+func (s *Settings) measureTexture(input []float32) float32 {
 	pixelStride, sum := 1, 0.0
 	if s.IsChannelsLast {
 		pixelStride = len(s.Mean)
@@ -86,5 +87,5 @@ func (s *Settings) measureFlatness(input []float32) float32 {
 	for index, value := range input[pixelStride:] {
 		sum += math.Abs(float64(value) - float64(input[index]))
 	}
-	return float32(1 / math.Sqrt(sum))
+	return float32(math.Sqrt(sum))
 }
