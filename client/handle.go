@@ -44,6 +44,8 @@ type Handle struct {
 	watches  [record.OwnerCount]watch
 	// queuedAt is when the job first waited for its ack.
 	queuedAt time.Duration
+	// sentAt is when request first left on a connection, or zero if it cannot be in the log.
+	sentAt time.Time
 	// hint is an unproven answer that waits until the job is its device's oldest unacked one.
 	hint *hint
 	// voidProof is the ack of another request that excludes this one from the log.

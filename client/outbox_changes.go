@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -296,7 +297,7 @@ func (h *Handle) replaceRequest(request *record.Request) {
 func (h *Handle) resetAnswers() {
 	h.device.shard.cancelWatches(h)
 	h.hint, h.voidProof, h.archivedBy, h.unknownTo, h.gapBy, h.provenBy = nil, nil, 0, 0, 0, 0
-	h.needsSeat, h.hasGapAtRelay = false, false
+	h.needsSeat, h.hasGapAtRelay, h.sentAt = false, false, time.Time{}
 }
 
 // endVoid handles an unacked job whose entry has left the outbox.

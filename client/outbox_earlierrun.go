@@ -31,6 +31,10 @@ const (
 	prefetchHedgeDelay = 5 * time.Second
 )
 
+func (c *Client) getNewJobTime() time.Duration {
+	return newJobTime + record.OwnerCount*(coldRoundTrips+1)*c.roundTrip.get()
+}
+
 // isSameJob compares all but the position in the chain. Without nonces, it cannot tell two jobs with equal content and capture time apart.
 func isSameJob(first, second record.Request) bool {
 	first.JobID, first.PreviousDigest = second.JobID, second.PreviousDigest
@@ -79,7 +83,7 @@ func (d *Device) findEarlierRuns(stored *outbox, request *record.Request, lastSe
 	for _, entry := range chain {
 		age := entry.queuedAt.getAge(now)
 		hasOwnJob = hasOwnJob || d.hasQueued(entry.localID) // The jobs after it are newer still.
-		isNew := hasOwnJob && age < newJobTime+record.OwnerCount*(coldRoundTrips+1)*d.shard.client.roundTrip.get()
+		isNew := hasOwnJob && age < d.shard.client.getNewJobTime()
 		start := max(first, entry.firstSequence)
 		if count := uint64(len(chain) + maxOtherJobsIfNew); isNew && lastSequence > count {
 			start = max(start, lastSequence-count+1)

@@ -18,12 +18,22 @@ const (
 	maxRebaseTimeout = 4 * rebaseTimeout
 )
 
+// recordSubmission precedes each transmission of an unacked request. The caller holds the shard's mutex.
+func (h *Handle) recordSubmission() {
+	if h.device.shard.stats.Submissions++; h.sentAt.IsZero() {
+		h.sentAt = time.Now()
+	}
+}
+
 // startRebase handles the oldest unacked job h, whose request is void, archived or behind a gap. The caller holds
 // the shard's mutex.
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.stopSending()
-	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived()}
+	if h.isArchived() && time.Since(h.sentAt) < d.shard.client.getNewJobTime() {
+		h.sentAt = time.Time{} // The ID was archived before this request could run.
+	}
+	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), sentAt: h.sentAt}
 	h.gapBy = 0
 	d.shard.startGoroutine(func() {
 		err := d.rebaseChain(h, cause)
@@ -48,6 +58,13 @@ type rebaseCause struct {
 	// proof is the ack that voids request, or nil.
 	proof      *record.Ack
 	isArchived bool
+	sentAt     time.Time
+}
+
+// mayHaveRun reports whether the archived request of the ID may be cause.request. If the ID is that of newest, the digest tells.
+func (cause *rebaseCause) mayHaveRun(newest head, heads []statedHead) bool {
+	return cause.proof == nil && cause.isArchived && newest.sequence > cause.request.JobID.Sequence &&
+		!cause.sentAt.IsZero() && mayHavePrunedSince(heads, cause.sentAt)
 }
 
 // pollHeadInWindow repeats a poll that no seat has answered in time, with a longer timeout, if isRepeated. After a
@@ -102,7 +119,7 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 	}
 	var failure error
 	err = d.changeOutbox(func(stored *outbox) (err error) {
-		failure, err = d.rebaseOutbox(stored, &cause, newest, runs)
+		failure, err = d.rebaseOutbox(stored, &cause, newest, heads, runs)
 		return err
 	})
 	if err == nil && failure != nil {
@@ -116,7 +133,7 @@ func (d *Device) rebaseChain(h *Handle, cause rebaseCause) error {
 }
 
 // rebaseOutbox changes stored for rebaseChain. Unless failure is nil, the job of cause.request must end with it.
-func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, runs map[uint64]*earlierRun) (failure, err error) {
+func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, heads []statedHead, runs map[uint64]*earlierRun) (failure, err error) {
 	id := d.shard.client.manifest.ID()
 	stored.head.raiseTo(newest)
 	stored.markLogged(id, nil)
@@ -129,6 +146,8 @@ func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, r
 		// Another process has moved the head beyond the search, or has ended the job.
 	case cause.proof == nil && cause.isArchived && entry.isLogged:
 		return ErrArchived, nil
+	case d.directory == nil && !entry.pinned && cause.mayHaveRun(stored.head, heads):
+		return errMayHaveRun, nil // Its successors may be in the log too, so they keep their IDs until the seats answer them.
 	case cause.proof == nil && !cause.isArchived && stored.head.sequence+1 >= sequence:
 		return nil, fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)
 	default:

@@ -33,7 +33,7 @@ func (h *Handle) replaceHandle(err error) *Handle {
 	next := d.newHandle(h.request, h.input, nil)
 	next.localID, next.digest, next.queuedAt, next.firstEpoch = h.localID, h.digest, h.queuedAt, h.firstEpoch
 	next.pinned, next.resumed, next.isProxy, next.isStored, next.hasKernelVersion = h.pinned, true, h.isProxy, h.isStored, h.hasKernelVersion
-	next.applied, next.needsSeat, next.refusalReported = h.applied, h.needsSeat, true
+	next.applied, next.needsSeat, next.refusalReported, next.sentAt = h.applied, h.needsSeat, true, h.sentAt
 	h.endJob(nil, err)
 	d.openCount++
 	d.addResumed(next)

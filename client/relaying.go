@@ -209,7 +209,7 @@ func (h *Handle) sendToRelay(effect sender.SendRequest) {
 	message := relayMessage{kind: relayprotocol.DeviceResubmit, tag: effect.Tag, device: d, subject: subject{h.request, h.digest}, isAhead: effect.IsAhead}
 	if message.needsAuthorization = !slices.Contains(d.relay.authorizedLinks[:], effect.Link); !effect.IsAcked {
 		message.kind = relayprotocol.DeviceSubmit
-		d.shard.stats.Submissions++
+		h.recordSubmission()
 	}
 	getRelayLink(effect.Link).queueMessage(message)
 }

@@ -226,3 +226,54 @@ func TestNewBacklogAdoptsTheRunsOfACopy(t *testing.T) {
 		require.Less(t, time.Since(jobs[0].startedAt), 2*time.Second, "the jobs are no longer new")
 	})
 }
+
+// A gateway's link fails between its requests and their acks. Another one then moves the head, and the seats prune the first request.
+func TestSentJobsOfAMemoryOutboxDoNotRunAgainAfterAPrune(t *testing.T) {
+	for name, relayCount := range map[string]int{"seats": 0, "relays": 3} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.relays = f.StartRelays(cameraPrincipal.Owner, relayCount)
+				device, isDown := f.newCameraWithOutage()
+				f.runJob(device, f.newJob())
+				f.Log.SetStalled(true)
+				jobs := f.startLoad([]*client.Device{device}, 2, 50*time.Millisecond)
+				isDown.Store(true)
+				f.Log.SetStalled(false)
+				unsent := f.startJob(device, f.newJob())
+				f.requireCameraHead(3)
+				f.runJob(f.newCamera(), f.newJob())
+				f.Log.Prune()
+				isDown.Store(false)
+				for _, tracked := range jobs {
+					_, err := tracked.handle.Collect(f.newContext(time.Minute))
+					require.ErrorIs(t, err, client.ErrInconclusive)
+					require.ErrorIs(t, err, client.ErrArchived)
+				}
+				f.requireSequences(5, unsent)
+				f.requireCameraHead(5)
+			})
+		})
+	}
+}
+
+func TestUnsentJobOfAMemoryOutboxRunsAfterAPrune(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		device, isDown := f.newCameraWithOutage()
+		isDown.Store(true)
+		tracked := f.startJob(device, f.newJob())
+		time.Sleep(time.Minute)
+		f.finishLoad(f.startLoad([]*client.Device{f.newCamera()}, 2, 0))
+		f.Log.Prune()
+		isDown.Store(false)
+		f.requireSequences(3, tracked)
+	})
+}
+
+// newCameraWithOutage returns a device without a directory, whose connections fail while isDown is true.
+func (f *fixture) newCameraWithOutage() (_ *client.Device, isDown *atomic.Bool) {
+	isDown = new(atomic.Bool)
+	return f.newDevice(f.newClientOf(f.Manifest, dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := f.Network.Dial(ctx, address)
+		return outageSocket{socket, isDown.Load}, err
+	})), cameraPrincipal.Owner, cameraPrincipal.Name), isDown
+}

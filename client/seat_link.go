@@ -196,7 +196,7 @@ func (l *link) sendQueries(ctx context.Context, stream *transport.Conn) error {
 		})
 		for index := range pending {
 			if pending[index].kind == deviceprotocol.QuerySubmit {
-				l.shard.stats.Submissions++
+				l.jobs[pending[index].tag].recordSubmission()
 			}
 		}
 		isIdle := len(l.jobs) == 0 && (idleCount >= idleCheckCount || idleCount > 0 && l.shard.stats.RelayedAcks > 0)
