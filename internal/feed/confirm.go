@@ -58,6 +58,8 @@ type confirmer struct {
 	skipsPruned  bool
 	// blockedSince is when the failures began to block the cursor, or zero.
 	blockedSince time.Time
+	// isReduced is true while some seats are no witnesses. Only the witnessSelector changes it.
+	isReduced atomic.Bool
 }
 
 // startConfirmation returns consecutive ranges from s.Start on. All seats are witnesses at first.

@@ -93,7 +93,8 @@ func (c *confirmer) assessFailures(failures []*streamFailure) error {
 	c.skipsPruned = c.skipsPruned && !c.hasPrunedSinceStart(failures)
 	// The log is never idle at a pruned position. Elsewhere, the cursor may rest while enough streams are open.
 	denial, openCount := c.findDenial(failures, ConfirmationCount), record.OwnerCount-len(failures)
-	if openCount >= ConfirmationCount && (denial == nil || denial.Code != connect.CodeOutOfRange) {
+	// Seats that are no witnesses may hold the range. They are asked once the consumer has taken the queued ranges.
+	if c.isReduced.Load() || openCount >= ConfirmationCount && (denial == nil || denial.Code != connect.CodeOutOfRange) {
 		c.blockedSince = time.Time{}
 		return nil
 	} else if c.blockedSince.IsZero() {

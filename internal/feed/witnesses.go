@@ -23,7 +23,6 @@ type witnessSelector struct {
 	confirmer *confirmer
 	// stopFunctions has nil for a seat that is no witness.
 	stopFunctions [record.OwnerCount]func()
-	isReduced     bool
 	// delay grows with the waits for reduced witnesses, and shrinks with the time since rangeTime.
 	delay     time.Duration
 	rangeTime time.Time
@@ -45,13 +44,13 @@ func (w *witnessSelector) selectAllSeats(ctx context.Context) {
 			<-isDone
 		}
 	}
-	w.isReduced = false
+	w.confirmer.isReduced.Store(false)
 }
 
 // reduceWitnesses keeps the ConfirmationCount seats, other than source, whose streams have reached the greatest heights.
 // It does nothing until the delay that earlier witnesses caused has expired.
 func (w *witnessSelector) reduceWitnesses(source record.Owner) {
-	if w.isReduced || w.delay > 0 {
+	if w.confirmer.isReduced.Load() || w.delay > 0 {
 		return
 	}
 	var heights [record.OwnerCount]uint64
@@ -65,11 +64,12 @@ func (w *witnessSelector) reduceWitnesses(source record.Owner) {
 	if heights[seats[ConfirmationCount-1]] == 0 {
 		return
 	}
+	w.confirmer.isReduced.Store(true)
 	for _, seat := range seats[ConfirmationCount:] {
 		w.stopFunctions[seat]()
 		w.stopFunctions[seat] = nil
+		w.confirmer.witnesses[seat].failure.Store(nil) // No stream would correct it.
 	}
-	w.isReduced = true
 }
 
 // receiveRange returns the next of ranges, or a range with the cause of ctx.
@@ -77,7 +77,7 @@ func (w *witnessSelector) receiveRange(ctx context.Context, ranges <-chan confir
 	startTime := time.Now()
 	w.delay = max(0, w.delay-startTime.Sub(w.rangeTime)/confirmationDelayDivisor)
 	defer func() { w.rangeTime = time.Now() }()
-	if w.isReduced {
+	if w.confirmer.isReduced.Load() {
 		select {
 		case confirmed := <-ranges:
 			w.delay += time.Since(startTime)

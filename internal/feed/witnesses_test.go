@@ -16,6 +16,16 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
+// newFullPage returns the entry after previous, with feed.MaxPageResults results, whose IDs it appends to ids.
+func (f *fixture) newFullPage(previous *record.LedgerEntry, ids []record.JobID) (*record.LedgerEntry, []record.JobID) {
+	var records []record.Record
+	for range feed.MaxPageResults {
+		assignment, outcome := newFailedJob(uint64(len(ids)+1), f.Manifest.ID())
+		records, ids = append(records, assignment, outcome), append(ids, outcome.JobID)
+	}
+	return f.NewEntry(previous, records...), ids
+}
+
 func TestBacklogUsesFourSeatsUntilSomeOfThemStall(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const backlogPageCount = 12
@@ -32,12 +42,7 @@ func TestBacklogUsesFourSeatsUntilSomeOfThemStall(t *testing.T) {
 		var lastEntry *record.LedgerEntry
 		var expected, received []record.JobID
 		appendPage := func() {
-			var records []record.Record
-			for range feed.MaxPageResults {
-				assignment, outcome := newFailedJob(uint64(len(expected)+1), f.Manifest.ID())
-				records, expected = append(records, assignment, outcome), append(expected, outcome.JobID)
-			}
-			lastEntry = f.NewEntry(lastEntry, records...)
+			lastEntry, expected = f.newFullPage(lastEntry, expected)
 			f.appendEntries(lastEntry)
 		}
 		for range backlogPageCount {
@@ -65,5 +70,34 @@ func TestBacklogUsesFourSeatsUntilSomeOfThemStall(t *testing.T) {
 		}
 		require.Equal(t, expected, received)
 		require.Empty(t, f.log.String())
+	})
+}
+
+// Seats 0 to 2 have pruned the backlog, and seat 6 lacks its end. That seat is too distant to be the source, so it stays a witness.
+func TestSlowConsumerGetsNoDenialWhileThreeSeatsHoldTheRange(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const pageCount, laggingSeat = 20, 6
+		var lastEntry *record.LedgerEntry
+		var expected, received []record.JobID
+		for index := range pageCount {
+			lastEntry, expected = f.newFullPage(lastEntry, expected)
+			for owner, seat := range f.seats {
+				if owner != laggingSeat || index < pageCount-2 {
+					require.NoError(t, seat.ledger.Append(lastEntry))
+				}
+			}
+		}
+		f.pruneLedgers(nil, 0, 1, 2)
+		f.setLinks(testnetwork.Link{Delay: 100 * time.Millisecond}, laggingSeat)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		for batch, err := range f.client.WatchResults(ctx, reader, client.WatchOptions{Cursor: feed.FormatCursor(f.Manifest.ID(), feed.Position{Height: 1})}) {
+			require.NoError(t, err)
+			if received = append(received, listIDs(batch.Results)...); len(received) >= len(expected) {
+				break
+			}
+			time.Sleep(5 * time.Second)
+		}
+		require.Equal(t, expected, received)
 	})
 }
