@@ -129,7 +129,7 @@ type Ledger struct {
 	// archiveMutex serializes Archive and Prune.
 	archiveMutex sync.Mutex
 
-	// writeMutex serializes changes to the directory's files.
+	// writeMutex serializes changes to the directory's files, except the deletion of pruned ones.
 	writeMutex     sync.Mutex
 	appendWriter   segmentWriter // guarded by writeMutex
 	backfillWriter segmentWriter // guarded by writeMutex

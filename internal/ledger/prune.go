@@ -65,8 +65,11 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 		names[next.name] = true
 	}
 	if len(summary.Heights) > 0 {
-		if err := l.runWrite(func() error { return l.deleteSegments(names, gaps) }); err != nil {
+		if err := l.runWrite(func() error { return l.unpublishPruned(names, gaps) }); err != nil {
 			return Summary{}, err
+		}
+		if err := l.removeFiles(names); err != nil {
+			return Summary{}, fmt.Errorf("deleting the pruned segments, which the next start restores: %w", err)
 		}
 	}
 	// This also deletes the keys that an interrupted Prune left.
@@ -123,9 +126,9 @@ func (l *Ledger) selectPrunable(ctx context.Context, archive directory, throughH
 	return slices.DeleteFunc(segments, func(next segment) bool { return kept.overlaps(next.heights) }), gaps.Subtract(kept...), nil
 }
 
-// deleteSegments records gaps and the segments' heights as pruned before it deletes a file, so that a
+// unpublishPruned records gaps and the segments' heights as pruned. It precedes removeFiles, so that a
 // crash never turns them into a gap. The caller holds writeMutex.
-func (l *Ledger) deleteSegments(names map[string]bool, gaps RangeSet) error {
+func (l *Ledger) unpublishPruned(names map[string]bool, gaps RangeSet) error {
 	isDeleted := func(candidate segment) bool { return names[candidate.name] }
 	var deleted RangeSet
 	l.mutex.RLock()
@@ -145,8 +148,15 @@ func (l *Ledger) deleteSegments(names map[string]bool, gaps RangeSet) error {
 	l.mutex.Lock()
 	l.pruned, l.stored, l.segments = pruned, l.stored.Subtract(deleted...), slices.DeleteFunc(l.segments, isDeleted)
 	l.mutex.Unlock()
+	return nil
+}
+
+// removeFiles deletes unpublished segments. The caller does not hold writeMutex, since each takes tens of milliseconds.
+func (l *Ledger) removeFiles(names map[string]bool) error {
 	for name := range names {
-		if err := l.directory.fs.Remove(l.directory.joinPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := l.Err(); err != nil {
+			return err // After Close, another process may have the directory.
+		} else if err := l.directory.fs.Remove(l.directory.joinPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
