@@ -9,14 +9,25 @@ import (
 // maxAnswerBytes exceeds the encoding of any answer, apart from its output.
 const maxAnswerBytes = 7 << 10
 
-// ChunkAnswers yields batches of at most MaxBatchAnswers whose encodings have at most maxBytes.
+// ChunkAnswers yields batches of at most MaxBatchAnswers whose encodings have at most maxBytes. The outputs of a batch
+// have at most record.MaxDeclaredOutputBytes, since a device sees no progress until a whole batch has arrived.
 func ChunkAnswers(answers []Answer, maxBytes int) iter.Seq[[]Answer] {
-	return chunkBySize(answers, MaxBatchAnswers, maxBytes, func(answer *Answer) int {
-		if answer.Certificate == nil {
-			return maxAnswerBytes
+	return func(yield func([]Answer) bool) {
+		for group := range chunkBySize(answers, len(answers), record.MaxDeclaredOutputBytes, measureOutput) {
+			for batch := range chunkBySize(group, MaxBatchAnswers, maxBytes, func(answer *Answer) int { return maxAnswerBytes + measureOutput(answer) }) {
+				if !yield(batch) {
+					return
+				}
+			}
 		}
-		return maxAnswerBytes + len(answer.Certificate.Outcome.Record.Output)
-	})
+	}
+}
+
+func measureOutput(answer *Answer) int {
+	if answer.Certificate == nil {
+		return 0
+	}
+	return len(answer.Certificate.Outcome.Record.Output)
 }
 
 // ChunkQueries yields the items that fit in one QueryBatch. getRequest returns the request of an item's query, or nil.

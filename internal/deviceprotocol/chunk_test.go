@@ -44,3 +44,12 @@ func TestBatchesOfTheLargestItemsFitTheirMessages(t *testing.T) {
 	}
 	require.Zero(t, count)
 }
+
+// A device on the slowest link needs 4 s for such a batch, and asks the seats for copies after 10 s without a whole one.
+func TestBatchHasAtMostTheBytesOfOneLargestOutput(t *testing.T) {
+	for outputBytes, expectedCount := range map[int]int{record.MaxDeclaredOutputBytes: 1, record.MaxDeclaredOutputBytes / 4: 4, record.MaxOutputBytes: 32} {
+		outcome := record.Proven[*record.Outcome]{Record: &record.Outcome{Output: make([]byte, outputBytes)}}
+		batches := slices.Collect(ChunkAnswers(slices.Repeat([]Answer{{Kind: AnswerOutcome, Certificate: &record.Certificate{Outcome: outcome}}}, 32), 1<<20))
+		require.Len(t, batches, 32/expectedCount)
+	}
+}
