@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/config"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/localcluster"
 )
 
@@ -123,6 +124,11 @@ func TestOwnersReplaceAMemberUnderLoad(t *testing.T) {
 	require.Equal(t, "rail/crane/1", newcomer.run(0, "job watch --manifest consortium.toml --device analyst --limit 1").parseJob(t).JobID)
 	require.Contains(t, newcomer.run(1, "job get --manifest consortium.toml --device analyst rail/gate/1").stderr, "only the jobs of its own owner")
 	require.Contains(t, expelled.run(1, "submit --manifest consortium.toml --device gate --kernel cold-chain input.csv").stderr, "not enrolled")
+	var feedError error
+	if result := runCommand(p.ctx, expelled.directory, "job", "watch", "--manifest", "consortium.toml", "--device", "gate", "--limit", "1"); result.exitCode != 0 {
+		feedError = errors.New(result.stderr)
+	}
+	knownbug.ExpectFailure(t, "TA1", feedError)
 
 	// The directory of this reader has no epoch proof, so only the seats know the name.
 	drafter.addPrincipal("reader", "auditor")

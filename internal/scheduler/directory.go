@@ -29,6 +29,14 @@ type principal struct {
 	part       *SnapshotPart
 }
 
+// getDevice has no key for a reserved device, whose last one only FindDepartedKey returns.
+func (p *principal) getDevice() Device {
+	if p.isReserved {
+		return Device{Sequence: p.Sequence, Digest: p.Digest}
+	}
+	return p.Device
+}
+
 // advanceChain makes the request with sequence and digest the device's last.
 func (p *principal) advanceChain(sequence uint64, digest record.Digest) {
 	p.Sequence, p.Digest = sequence, digest
@@ -47,6 +55,8 @@ type directory struct {
 	formerWorkerKeys map[string]keyFilter
 	// The first reservedCount principals are devices of former owners, whose job IDs must stay unique.
 	reservedCount int64
+	// departedMs is when the last former owner was replaced.
+	departedMs int64
 }
 
 func newDirectory() directory {
@@ -74,7 +84,7 @@ func (s *Scheduler) findKey(target record.Principal) (record.PublicKey, bool) {
 			return found.Endpoint.TLSKey, true
 		}
 	} else if found := s.directories[target.Owner].getIndex(target.Role)[target.Name]; found != nil {
-		return found.Key, true
+		return found.getDevice().Key, true
 	}
 	return record.PublicKey{}, false
 }

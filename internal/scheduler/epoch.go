@@ -12,8 +12,12 @@ import (
 
 // This file takes the state across an amendment.
 
-// departureRetryAfterMs is the retry-after for the devices of an owner that is being replaced.
-const departureRetryAfterMs = 5000
+const (
+	// departureRetryAfterMs is the retry-after for the devices of an owner that is being replaced.
+	departureRetryAfterMs = 5000
+	// departedKeyLifetimeMs is how long they can collect their outcomes afterwards. No one can revoke those keys.
+	departedKeyLifetimeMs = 10 * 60 * 1000
+)
 
 // PrepareEpoch takes the manifest of an accepted amendment. From then on, no job of an owner that it replaces
 // is admitted, and no version that it pins gets other files. No snapshot holds that, so the caller repeats the call after Restore.
@@ -61,6 +65,7 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 			}
 			if next.Owners[owner].ValidateWorkerAddress(w.Endpoint.Address) != nil {
 				s.stopWorker(w)
+				w.Delegations = fleet.Delegations{} // A worker that is down could still relay.
 			}
 		}
 		s.authors[owner].lastRound, s.accusations[owner].offenses = 0, offenses{}
@@ -77,13 +82,13 @@ func (s *Scheduler) EndEpoch(next *manifest.Manifest, result *Result) bool {
 	return true
 }
 
-// resetOwner leaves nothing of an owner without jobs and runs, except its devices' names and chain heads.
+// resetOwner leaves nothing of an owner without jobs and runs, except its devices' names, chain heads and last keys.
 func (s *Scheduler) resetOwner(owner record.Owner) {
 	devices := slices.DeleteFunc(s.directories[owner].principals, func(p *principal) bool { return p.role != record.RoleDevice })
 	s.directories[owner] = newDirectory()
-	s.directories[owner].reservedCount = int64(len(devices))
+	s.directories[owner].reservedCount, s.directories[owner].departedMs = int64(len(devices)), s.clock.nowMs
 	for _, device := range devices {
-		device.Key = record.PublicKey{}
+		device.Key = device.getDevice().Key // An earlier owner's device loses its last key.
 		s.directories[owner].add(device)
 	}
 	s.authors[owner], s.accusations[owner], s.accounts.Owners[owner] = author{}, accusations{}, admission.Account{}
@@ -96,6 +101,16 @@ func (s *Scheduler) resetOwner(owner record.Owner) {
 func (s *Scheduler) IsDeviceReserved(id record.DeviceID) bool {
 	device := s.directories[id.Owner].devices[id.Name]
 	return device != nil && device.isReserved
+}
+
+// FindDepartedKey returns the last key of a device whose owner was just replaced, or zero. The epoch's last commit ends
+// that owner's last jobs before it is final, so their devices can only collect them in the next epoch.
+func (s *Scheduler) FindDepartedKey(id record.DeviceID) record.PublicKey {
+	directory := &s.directories[id.Owner]
+	if device := directory.devices[id.Name]; device != nil && device.isReserved && s.clock.nowMs < directory.departedMs+departedKeyLifetimeMs {
+		return device.Key
+	}
+	return record.PublicKey{}
 }
 
 func (s *Scheduler) isReserved(target record.Principal) bool {

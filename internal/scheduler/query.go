@@ -17,7 +17,7 @@ import (
 // FindDevice returns a device that was ever enrolled.
 func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
 	if found := s.directories[id.Owner].devices[id.Name]; found != nil {
-		return found.Device, true
+		return found.getDevice(), true
 	}
 	return Device{}, false
 }
@@ -26,7 +26,7 @@ func (s *Scheduler) FindDevice(id record.DeviceID) (Device, bool) {
 func (s *Scheduler) IterateDeviceKeys(owner record.Owner) iter.Seq2[string, record.PublicKey] {
 	return func(yield func(string, record.PublicKey) bool) {
 		for _, known := range s.directories[owner].principals {
-			if known.role == record.RoleDevice && !yield(known.name, known.Key) {
+			if known.role == record.RoleDevice && !yield(known.name, known.getDevice().Key) {
 				return
 			}
 		}

@@ -18,6 +18,7 @@ const (
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
 	minSnapshotVersion = directJobsVersion
 	formerKeysVersion  = 51
+	departureVersion   = 51
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.
@@ -121,7 +122,9 @@ func (s *Scheduler) codeOwner(c *codec.Codec, owner record.Owner, version uint8)
 		group.RetainedOffers.Code(c)
 	}
 	s.accusations[owner].codeEvidence(c)
-	c.Bool(&group.IsSilent)
+	if c.Bool(&group.IsSilent); version >= departureVersion {
+		c.Int64(&s.directories[owner].departedMs)
+	}
 }
 
 func codeWorkers(c *codec.Codec, workers *[]*fleet.Worker, codeWorker func(*fleet.Worker, *codec.Codec)) {

@@ -94,7 +94,7 @@ func (s *Scheduler) applySubmission(author record.Owner, submission *payload.Sub
 		// Names are never removed, so an entry seat that checked its state cannot have proposed this.
 		s.chargeJunk(author, &s.authors[author].budget.Requests, 1)
 		return Skip{Reason: SkipUnauthorized}
-	case device == nil || device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
+	case device == nil || device.isReserved || device.Key != submission.DeviceKey || device.Key == record.PublicKey{}:
 		return Skip{Reason: SkipUnauthorized}
 	case request.JobID.Sequence <= device.Sequence:
 		return Skip{Reason: SkipDuplicate, HeadSequence: device.Sequence}

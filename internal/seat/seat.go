@@ -220,6 +220,7 @@ func (s *seat) connectParts(epochConfig *config.Seat) error {
 		Backend:          applyWrapper[deviceapi.Backend](deviceBackend{s.state, s.intake, s}, s.options.WrapDeviceBackend),
 		IsJobOpen:        func(request *record.Request) bool { return s.state.IsJobOpen(m.ID().Hash(request)) },
 		IsDeviceReserved: s.state.IsDeviceReserved,
+		FindDepartedKey:  s.state.FindDepartedKey,
 		FetchInput:       s.fetchInput,
 		ListKernels:      s.listKernels,
 		IsStateCurrent:   s.isStateCurrent,

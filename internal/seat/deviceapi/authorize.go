@@ -31,10 +31,26 @@ type credential struct {
 	signature record.Signature
 	request   *record.Request
 	grant     *record.Grant
+	isOwnJob  bool
 }
 
 func getCredential(query *deviceprotocol.Query) credential {
-	return credential{query.Principal, query.Signature, query.Request, query.Grant}
+	return credential{query.Principal, query.Signature, query.Request, query.Grant, isOwnJob(query)}
+}
+
+// isOwnJob reports whether the signer of query is the device of its job. It is false for the token of a unary call.
+func isOwnJob(query *deviceprotocol.Query) bool {
+	device := query.JobID.Device
+	return query.Kind.IsSubmit() || query.Principal == record.Principal{Owner: device.Owner, Role: record.RoleDevice, Name: device.Name}
+}
+
+// findDepartedKey returns zero unless query is about a job of its signer, whose owner was just replaced.
+func (s *Server) findDepartedKey(query *deviceprotocol.Query) record.PublicKey {
+	if s.config.FindDepartedKey == nil || !isOwnJob(query) {
+		return record.PublicKey{}
+	}
+	signer := getSigner(query)
+	return s.config.FindDepartedKey(record.DeviceID{Owner: signer.Owner, Name: signer.Name})
 }
 
 func getSigner(query *deviceprotocol.Query) record.Principal {

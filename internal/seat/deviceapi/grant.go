@@ -21,6 +21,8 @@ var verdictExpired = intake.Verdict{Code: intake.Unauthorized, Reason: "the read
 // selectSigningKey returns the key that must have signed query if enrolledKey is its signer's, or zero if none may have.
 func (s *Server) selectSigningKey(query *deviceprotocol.Query, enrolledKey record.PublicKey) record.PublicKey {
 	switch grant := query.Grant; {
+	case grant == nil && enrolledKey == record.PublicKey{}:
+		return s.findDepartedKey(query)
 	case grant == nil:
 		return enrolledKey
 	case query.Principal.Role != record.RoleReader, grant.IsExpired(time.Now()), grant.ComputeCommitment(s.config.Manifest.ID()) != enrolledKey:

@@ -89,6 +89,8 @@ type Config struct {
 	IsJobOpen func(request *record.Request) bool
 	// IsDeviceReserved, unless nil, reports whether a device belonged to a former owner of its seat.
 	IsDeviceReserved func(record.DeviceID) bool
+	// FindDepartedKey, unless nil, returns the key with which such a device may still collect its own jobs, or zero.
+	FindDepartedKey func(record.DeviceID) record.PublicKey
 	// WrapAnswerWriter, if set, wraps the writer of all streams. Only tests and the lab set it.
 	WrapAnswerWriter func(AnswerWriter) AnswerWriter
 }

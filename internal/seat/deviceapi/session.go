@@ -333,7 +333,15 @@ func (s *session) checkSubmissions(submissions []*subscription) []intake.Verdict
 	for index, current := range submissions {
 		requests[index].SignedRequest = record.SignedRequest{Request: *current.query.Request, Signature: current.query.Signature}
 	}
-	return s.server.config.Backend.Submit(requests)
+	verdicts := s.server.config.Backend.Submit(requests)
+	for index, current := range submissions {
+		// A device that has missed its ack, or has restarted, collects a job by submitting it again.
+		if query := &current.query; verdicts[index].Code == intake.Unauthorized && s.server.findDepartedKey(query) != (record.PublicKey{}) &&
+			s.server.isSequenceUsed(query.JobID) && s.server.verifyQueries(query)[0] == nil {
+			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: s.server.config.Backend.GetStatus().GetAppliedHeight()}
+		}
+	}
+	return verdicts
 }
 
 // checkCollections gives an authorized QueryCollect the verdict Logged, which causes a lookup.
@@ -350,7 +358,7 @@ func (s *session) checkCollections(collections []*subscription) []intake.Verdict
 		switch query := queries[index]; {
 		case failure != nil:
 			verdicts[index] = *failure
-		case !s.server.MayRead(query.Principal, query.JobID.Device):
+		case !isOwnJob(query) && !s.server.MayRead(query.Principal, query.JobID.Device):
 			verdicts[index] = verdictOtherOwner
 		default:
 			verdicts[index] = intake.Verdict{Code: intake.Logged, Height: query.AckHeight}

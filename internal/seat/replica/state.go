@@ -85,6 +85,12 @@ func (s *State) IsDeviceReserved(id record.DeviceID) (isReserved bool) {
 	return isReserved
 }
 
+// FindDepartedKey is Scheduler.FindDepartedKey.
+func (s *State) FindDepartedKey(id record.DeviceID) (key record.PublicKey) {
+	s.ReadScheduler(func(state *scheduler.Scheduler) { key = state.FindDepartedKey(id) })
+	return key
+}
+
 // CheckAmendment returns why the log would ignore signed at now, or nil.
 func (s *State) CheckAmendment(signed *record.SignedAmendment, now time.Time) error {
 	s.mutex.RLock()

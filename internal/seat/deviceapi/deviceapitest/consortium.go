@@ -62,7 +62,10 @@ func Start(t testing.TB, edits ...func(*manifest.Definition)) *Consortium {
 	}
 	for owner := range record.Owner(record.OwnerCount) {
 		seat := &Seat{log: c.Log, owner: owner, Address: c.Manifest.Owners[owner].SeatAddress}
-		seat.API = deviceapi.New(deviceapi.Config{Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput, ListRelays: seat.listRelays, ListKernels: seat.listKernels})
+		seat.API = deviceapi.New(deviceapi.Config{
+			Manifest: c.Manifest, Owner: owner, Backend: seat, Window: seat, Ledger: seatLedger{c.Log, seat}, WrapAnswerWriter: seat.wrapAnswerWriter, FetchInput: seat.fetchInput, ListRelays: seat.listRelays, ListKernels: seat.listKernels,
+			FindDepartedKey: c.Log.findDepartedKey, IsDeviceReserved: func(id record.DeviceID) bool { return c.Log.findDepartedKey(id) != record.PublicKey{} },
+		})
 		seat.Server = transport.NewServer(c.TLSKeys[owner])
 		seat.API.Register(seat.Server)
 		seat.Server.HandleHTTP(http.HandlerFunc(seat.serveHTTP))

@@ -52,6 +52,7 @@ type Log struct {
 	mutex sync.RWMutex
 	// The rest is guarded by mutex.
 	keys            map[record.Principal]record.PublicKey
+	departedKeys    map[record.DeviceID]record.PublicKey
 	heads           map[record.DeviceID]deviceHead
 	jobs            map[record.JobID]*job
 	pending         []record.Record
@@ -65,10 +66,14 @@ type Log struct {
 	prunedHeight    uint64
 	prunedAt        time.Time
 	clockOffset     time.Duration
+	outputPadding   string
 }
 
 func newLog(c *Consortium) *Log {
-	return &Log{consortium: c, running: map[int64][]*job{}, keys: map[record.Principal]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{}}
+	return &Log{
+		consortium: c, running: map[int64][]*job{}, keys: map[record.Principal]record.PublicKey{},
+		departedKeys: map[record.DeviceID]record.PublicKey{}, heads: map[record.DeviceID]deviceHead{}, jobs: map[record.JobID]*job{},
+	}
 }
 
 // applyChange runs change under the lock, and schedules the commit of what it adds.
@@ -84,6 +89,9 @@ func (l *Log) applyChange(change func()) {
 
 // SetStalled stops or resumes the commits. Submissions are still taken.
 func (l *Log) SetStalled(stalled bool) { l.applyChange(func() { l.stalled = stalled }) }
+
+// SetOutputPadding appends padding to the outputs of the jobs that end from now on.
+func (l *Log) SetOutputPadding(padding string) { l.applyChange(func() { l.outputPadding = padding }) }
 
 // SetRunDelay makes the runs that start from now on last delay longer than their cost.
 func (l *Log) SetRunDelay(delay time.Duration) {
@@ -141,6 +149,18 @@ func (l *Log) getKey(principal record.Principal) (record.PublicKey, bool) {
 	defer l.mutex.RUnlock()
 	key, known := l.keys[principal]
 	return key, known
+}
+
+// ReserveDevice does to one device what the replacement of its owner does.
+func (l *Log) ReserveDevice(device record.Principal) {
+	l.applyChange(func() { l.departedKeys[record.DeviceID{Owner: device.Owner, Name: device.Name}] = l.keys[device] })
+	l.SetKey(device, record.PublicKey{})
+}
+
+func (l *Log) findDepartedKey(id record.DeviceID) record.PublicKey {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.departedKeys[id]
 }
 
 // GetDeviceHead returns the newest request that the log has taken from device.
@@ -280,7 +300,7 @@ func (l *Log) appendEntry() *record.LedgerEntry {
 	for _, current := range l.finished {
 		request := &current.assignment.Request
 		outcome := &record.Outcome{
-			JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String()),
+			JobID: request.JobID, RequestDigest: current.digest, Status: record.StatusCertified, Output: []byte(request.InputDigest.String() + l.outputPadding),
 			Committee: l.consortium.Manifest.GetCommittee(),
 		}
 		for _, owner := range current.voters {
