@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // downlinkSocket reads at the rate of a limiter that all sockets share.
@@ -66,6 +69,35 @@ func TestSearchFinishesOnASlowLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runJobWithLargeOutput returns the ID of a job with testReference and an output of 65 KB.
+func (f *fixture) runJobWithLargeOutput() record.JobID {
+	f.Log.SetOutputPadding(strings.Repeat("0", 65_000))
+	job := f.newJob()
+	job.Reference = testReference
+	result, err := f.newCamera().Run(f.newContext(time.Minute), job)
+	require.NoError(f.t, err)
+	return result.JobID
+}
+
+// The timeout is that of the CLI. Seven copies of the response need a minute.
+func TestLargeOutputIsReadOnASlowLink(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		id, reader := f.runJobWithLargeOutput(), f.enroll(cameraPrincipal.Owner, record.RoleReader, "analyst")
+		state, err := f.newClientOnSlowDownlink().GetJob(f.newContext(30*time.Second), reader, id, client.ReadOptions{})
+		require.NoError(t, err)
+		require.Greater(t, len(state.Result.Output), 65_000)
+	})
+}
+
+func TestLargeOutputIsFoundOnASlowLink(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.runJobWithLargeOutput()
+		reader := f.enroll(cameraPrincipal.Owner, record.RoleReader, "analyst")
+		_, err := f.newClientOnSlowDownlink().FindJobs(f.newContext(30*time.Second), reader, testReference, 0)
+		knownbug.ExpectFailure(t, "TA3", err)
+	})
 }
 
 // A seat runs one search of an owner at a time, and refuses those that wait for 2 s.

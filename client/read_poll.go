@@ -29,6 +29,11 @@ const (
 	minProgressBytes = 4 << 10
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
 	maxPollDelay = time.Second
+	// The bytes from a poll's first seat postpone the calls to the others by their time at minDownloadRate, in bytes per second. That is
+	// at most maxDownloadPause after they arrive, and maxDownloadTime in all, which covers the largest job on the slowest link.
+	minDownloadRate  = minProgressBytes
+	maxDownloadPause = time.Second
+	maxDownloadTime  = 12 * time.Second
 )
 
 // How much longer a poll waits for further replies.
@@ -76,7 +81,7 @@ type poll[T any] struct {
 	ask func(ctx context.Context, seat devicev1connect.DeviceServiceClient, isRepeat bool) (T, error)
 	// isFinal, if set, reports a value after which its seat is not asked again.
 	isFinal func(T) bool
-	// prefersFirstSeat asks that seat alone, until it replies or for one ack timeout.
+	// prefersFirstSeat asks that seat alone, until it replies, or for one ack timeout and while its response arrives.
 	prefersFirstSeat bool
 	// extraHedgeDelay is added to that timeout.
 	extraHedgeDelay time.Duration
@@ -99,20 +104,20 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	arrivals, askOthers := make(chan reply[T]), make(chan struct{})
-	for index, seat := range p.seats {
-		calls.Go(func() {
-			if index > 0 && p.prefersFirstSeat {
-				select {
-				case <-askOthers:
-				case <-time.After(c.getSeatTimeout() + p.extraHedgeDelay):
-				case <-ctx.Done():
-					return
-				}
+	firstReply, askOthers := context.WithCancel(ctx)
+	defer askOthers()
+	arrivals, initialBytes := make(chan reply[T]), c.receivedBytes[p.seats[0]].Load()
+	calls.Go(func() { p.repeatCalls(ctx, c, p.seats[0], arrivals) })
+	calls.Go(func() {
+		if p.prefersFirstSeat {
+			p.waitForFirstSeat(firstReply, c, initialBytes)
+		}
+		for _, seat := range p.seats[1:] {
+			if ctx.Err() == nil {
+				calls.Go(func() { p.repeatCalls(ctx, c, seat, arrivals) })
 			}
-			p.repeatCalls(ctx, c, seat, arrivals)
-		})
-	}
+		}
+	})
 	var screened []reply[T]
 	p.gatherReplies(ctx, arrivals, askOthers, func(replies []reply[T]) time.Duration {
 		if screened = replies; p.screenReplies != nil {
@@ -126,10 +131,24 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	return screened, nil
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers chan struct{}, assess func([]reply[T]) time.Duration) {
+// waitForFirstSeat returns once ctx ends or the other seats are due. Their copies of a long response would share its link.
+func (p *poll[T]) waitForFirstSeat(ctx context.Context, c *Client, receivedBytes int64) {
+	// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
+	if c.confirmEpoch(ctx) != nil {
+		return
+	}
+	delay := c.getSeatTimeout() + p.extraHedgeDelay
+	for deadline := time.Now().Add(delay + maxDownloadTime); delay > 0 && precisetimer.SleepUnlessCanceled(ctx, delay); {
+		previousBytes := receivedBytes
+		receivedBytes = c.receivedBytes[p.seats[0]].Load()
+		delay = min(time.Duration(receivedBytes-previousBytes)*(time.Second/minDownloadRate), maxDownloadPause, time.Until(deadline))
+	}
+}
+
+func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers func(), assess func([]reply[T]) time.Duration) {
 	var replies []reply[T]
 	var graceEnded <-chan time.Time
-	for grace := unlimitedGrace; ; fireSignal(&askOthers) {
+	for grace := unlimitedGrace; ; askOthers() {
 		select {
 		case arrived := <-arrivals:
 			if index := slices.IndexFunc(replies, func(earlier reply[T]) bool { return earlier.seat == arrived.seat }); index < 0 {
