@@ -48,7 +48,7 @@ func (k KernelOffers) ContainsPending(digest *record.Digest) bool {
 	return k.Contains(new(maskDigest(*digest, pendingMask)))
 }
 
-// AddFailed is AddPending for an approved kernel that the worker has fetched, and cannot offer.
+// AddFailed is AddPending for an approved kernel that the worker cannot fetch, or whose test has failed.
 func (k KernelOffers) AddFailed(digest record.Digest) KernelOffers {
 	return k.Add(maskDigest(digest, failedMask))
 }

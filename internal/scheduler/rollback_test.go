@@ -69,12 +69,39 @@ func runRetainedOffers(t *testing.T, observe observer) {
 	require.EqualValues(t, 1, c.getDefaultVersion())
 
 	for _, owner := range allOwners {
-		status := newStatus(record.WorkerID{Owner: owner}, payload.WorkerUp, 8)
-		status.Kernels = status.Kernels.AddFailed(newKernelVersion(1).Digest)
-		c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+		c.reportFailedVersion(record.WorkerID{Owner: owner}, 1)
 	}
 	require.Equal(t, record.StatusKernelUnavailable, findOnly[*record.Outcome](t, c.submitFailingVersion(1)).Status)
 	require.EqualValues(t, 1, c.getDefaultVersion(), "no version has support, and all owners have rolled the newest back")
+}
+
+func (c *cluster) reportFailedVersion(worker record.WorkerID, version uint16) {
+	status := newStatus(worker, payload.WorkerUp, 8)
+	status.Kernels = status.Kernels.AddFailed(newKernelVersion(version).Digest)
+	c.apply(worker.Owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{status}})
+}
+
+func TestOwnerWithoutAnEnrolledWorkerRetainsNoOffer(t *testing.T) {
+	c := newReleasedCluster(t, false)
+	c.installVersion(2, payload.NotApproved, 5, 6)
+	require.EqualValues(t, 2, c.getDefaultVersion())
+	principal := record.Principal{Owner: 0, Role: record.RoleWorker, Name: c.scheduler.ListWorkers(0)[0].Name}
+	c.apply(0, payload.Payload{Enrollments: []payload.Enrollment{{Enrollment: record.Enrollment{Principal: principal}, Revision: c.scheduler.GetRevision(principal)}}})
+	require.EqualValues(t, 1, c.getDefaultVersion())
+}
+
+func TestFailureOfAStoppedWorkerEndsNoRetainedOffer(t *testing.T) {
+	c := newEditedCluster(t, 14, 8, 7, func(*manifest.Definition) {})
+	c.installVersion(1, payload.Approved, allOwners...)
+	c.offerVersions(1, allOwners...)
+	for _, owner := range allOwners {
+		stopped := record.WorkerID{Owner: owner, Index: 1}
+		c.reportFailedVersion(stopped, 1)
+		c.apply(owner, payload.Payload{WorkerStatuses: []payload.WorkerStatus{newStatus(stopped, payload.WorkerDown, 0)}})
+	}
+	c.offerVersions(0, allOwners...)
+	_, result := c.submitVersion(0, 1)
+	require.Equal(t, []scheduler.SkipReason{scheduler.SkipRefused}, listSkipReasons(result))
 }
 
 func (c *cluster) submitFailingVersion(version uint16) []record.Record {

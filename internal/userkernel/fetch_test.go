@@ -185,13 +185,22 @@ func TestRegistryReportsAnApprovedKernelWhoseVectorsFail(t *testing.T) {
 	directory := installShellKernel(t, t.TempDir()).Directory
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "vector.sh"), []byte("exit 1"), 0o644))
 	bundle := loadBundle(t, directory)
+	requireReportedFailure(t, bundle, writeArchiveFile(t, bundle))
+}
+
+func TestRegistryReportsAnApprovedKernelWhoseSourceIsGone(t *testing.T) {
+	bundle := installShellKernel(t, t.TempDir())
+	synctest.Test(t, func(t *testing.T) { requireReportedFailure(t, bundle, filepath.Join(t.TempDir(), "missing.tar.gz")) })
+}
+
+func requireReportedFailure(t *testing.T, bundle *Bundle, source string) {
 	var hasFailed atomic.Bool
 	registry := &Registry{
 		Host: config.KernelHost{InstallDirectory: t.TempDir()}, Logger: slog.New(slog.DiscardHandler),
 		FindPin:      func(string, uint16) *manifest.Kernel { return nil },
 		ReportOffers: func(offers payload.KernelOffers) { hasFailed.Store(offers.ContainsFailed(&bundle.Digest)) },
 	}
-	registry.SetApprovals([]payload.Approval{{Kernel: bundle.Kernel, Source: writeArchiveFile(t, bundle)}})
+	registry.SetApprovals([]payload.Approval{{Kernel: bundle.Kernel, Source: source}})
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	group.Go(func() { registry.Serve(t.Context(), make(chan struct{})) })

@@ -20,8 +20,12 @@ import (
 
 // This file keeps config.KernelHost.InstallDirectory equal to the owner's approvals. Each kernel there is named for its digest.
 
-// maxFetchInterval bounds the delay between two fetches of one kernel, which doubles from scanInterval.
-const maxFetchInterval = 5 * time.Minute
+const (
+	// maxFetchInterval bounds the delay between two fetches of one kernel, which doubles from scanInterval.
+	maxFetchInterval = 5 * time.Minute
+	// After maxFailedFetches in a row, the log no longer waits for this worker's offer.
+	maxFailedFetches = 4
+)
 
 // SetApprovals takes all approvals of the worker's own owner, and retains them. Until the first call, the
 // kernels of an earlier process stay installed.
@@ -83,14 +87,26 @@ func (i *installer) followApprovals(ctx context.Context) {
 // maintainInstallation fetches the kernel whenever its directory is missing, until ctx ends.
 func (i *installer) maintainInstallation(ctx context.Context, approved installation) {
 	directory, fetchInterval := filepath.Join(i.Host.InstallDirectory, approved.digest.String()), scanInterval
+	failureCount := 0
+	endFailures := func() {
+		if failureCount >= maxFailedFetches {
+			i.reportFailure(directory, false)
+		}
+		failureCount = 0
+	}
+	defer endFailures()
 	for ctx.Err() == nil {
 		delay := scanInterval
 		if _, err := os.Stat(directory); err != nil {
 			delay, fetchInterval = fetchInterval, min(2*fetchInterval, maxFetchInterval)
 			if err := Fetch(ctx, approved.source, approved.digest, directory); err == nil {
 				i.Logger.Info("kernel is installed", "digest", approved.digest, "source", approved.source)
+				endFailures()
 			} else if ctx.Err() == nil {
 				i.Logger.Error("kernel is not installed", "digest", approved.digest, "error", err, "retry_in", delay)
+				if failureCount++; failureCount >= maxFailedFetches {
+					i.reportFailure(directory, true)
+				}
 			}
 		}
 		precisetimer.SleepUnlessCanceled(ctx, delay)

@@ -48,7 +48,7 @@ type Registry struct {
 	mutex      sync.Mutex
 	offered    atomic.Pointer[[]*Pool]
 	firstTests firstTests
-	// failedDigests are those of the kernels in InstallDirectory whose last test failed.
+	// failedDigests are those of the kernels in InstallDirectory whose last test or last fetches failed.
 	failedDigests []record.Digest
 	// approvals is nil until SetApprovals.
 	approvals atomic.Pointer[[]payload.Approval]

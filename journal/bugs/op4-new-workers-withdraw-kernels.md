@@ -6,11 +6,19 @@ Found by a model that wrote none of the code. All workers restarted with an empt
 
 **Cause.** A worker that had not fetched its kernels yet reported no offers, and the log took that for a refusal. With no supported version, devices took the newest.
 
-**Fix.** Once an owner's worker has offered an approved version, the log retains that offer. Its jobs are then refused with a retry-after, and the default stays. The offer ends with the approval, or when a worker has fetched the files, their vectors fail, and no other worker of that owner offers them.
+**Fix.** Once an owner's worker has offered an approved version, the log retains that offer. Its jobs are then refused with a retry-after, and the default stays. The offer does not count while each of the owner's running workers has failed the vectors or four fetches in a row, or while the owner has no enrolled worker.
 If no version has three supporters, the catalog marks the newest one with the fewest rollbacks.
 
 Counting every approval as a pending offer, as suggested, would make a new version the default before any worker could run it, and would refuse the jobs of a broken one forever.
 Reporting a fetch as pending leaves the time before the worker knows its approvals.
 
 **Tests.** The rule workload `retained-offers`, and `TestRegistryReportsAnApprovedKernelWhoseVectorsFail`.
-**Cost.** Rules version 51. If all workers lose a kernel and its source is gone too, its jobs wait instead of failing, until the owners repeat `kernel install` or uninstall it.
+**Cost.** Rules version 51. If all workers lose a kernel and its source is gone too, its jobs, and their devices' later ones, wait for about 15 s before they fail or the default changes.
+
+## TE1 to TE3: faults of the first fix
+
+Found by a model that wrote none of the code. The first version kept one flag for each owner, which any worker's failed test cleared.
+So it outlived the revocation of all workers (TE1), never ended if the archive was gone (TE2), and was cleared by the old failure of a stopped worker (TE3). In the first two, the device's chain was refused without end.
+The flag now only says that the owner has offered the version, and the present workers decide whether it counts.
+
+**Tests.** `TestOwnerWithoutAnEnrolledWorkerRetainsNoOffer`, `TestRegistryReportsAnApprovedKernelWhoseSourceIsGone`, `TestFailureOfAStoppedWorkerEndsNoRetainedOffer`.

@@ -29,7 +29,7 @@ type Group struct {
 	IsSilent bool
 	// LastVoteMs is when a vote of one of its workers last counted.
 	LastVoteMs int64
-	// RetainedOffers count as offered even while no worker has them, since the workers fetch them again.
+	// RetainedOffers are the approved kernels with a source that a worker has offered. One that loses their files fetches them again.
 	RetainedOffers payload.KernelOffers
 	// Weights divide each worker's slots among the device owners, and are positive.
 	Weights [record.OwnerCount]int64

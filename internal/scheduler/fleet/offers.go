@@ -5,21 +5,25 @@ import (
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// Offers reports whether a worker that is not revoked offered the kernel with digest when it was last connected, or whether that offer is retained.
+// Offers reports whether a worker that is not revoked offered the kernel with digest when it was last connected, or is
+// expected to fetch it again. A stopped worker is expected to only while none is up.
 func (g *Group) Offers(digest *record.Digest) bool {
-	return g.RetainedOffers.Contains(digest) || g.hasOfferingWorker(digest)
+	if g.hasOfferingWorker(digest) {
+		return true
+	} else if !g.RetainedOffers.Contains(digest) {
+		return false
+	}
+	isAnyUp := g.FindNear(0, (*Worker).IsUp) != nil
+	return g.FindNear(0, func(w *Worker) bool {
+		return w.IsUp() == isAnyUp && w.Endpoint.TLSKey != record.PublicKey{} && !w.Kernels.ContainsFailed(digest)
+	}) != nil
 }
 
-// RetainOffers keeps the offers of the approved kernels that workers fetch by themselves. A worker that has lost its
-// files therefore withdraws none, unless it has fetched the kernel again and failed to run it.
+// RetainOffers updates RetainedOffers.
 func (g *Group) RetainOffers(approvals []payload.Approval) {
 	var retained payload.KernelOffers
 	for index := range approvals {
-		digest := &approvals[index].Kernel.Digest
-		hasFailed := func(w *Worker) bool {
-			return w.Kernels.ContainsFailed(digest) && w.Endpoint.TLSKey != record.PublicKey{}
-		}
-		if approvals[index].Source != "" && (g.hasOfferingWorker(digest) || g.RetainedOffers.Contains(digest) && g.FindNear(0, hasFailed) == nil) {
+		if digest := &approvals[index].Kernel.Digest; approvals[index].Source != "" && (g.RetainedOffers.Contains(digest) || g.hasOfferingWorker(digest)) {
 			retained = retained.Add(*digest)
 		}
 	}
