@@ -29,16 +29,25 @@ go test ./internal/kernel/coldchain -run 'KnownTruth|Ordinary|Corpus|Resemble' -
 ```
 
 The 119 further rejections in the last row are dated summaries whose value no row has at that time. The generators of the ordinary logs had footers with a constant mean,
-which could lie outside the readings; they now use a value of the table. Each of 165 copies of three logs, as spreadsheets and editors save them, has the result of revision 4.
+which could lie outside the readings; the first round gave them a value of the table. Each of 165 copies of three logs, as spreadsheets and editors save them, has the result of revision 4.
 
-## What remains
+## A second round
 
-About 170 further misleading files were tried one by one. These kinds still have the bytes of a valid log, and are read at face value:
+A model that wrote none of the code then made 522 files without seeing it, one for each variation, and found TD1 to TD8. The author of the second round of fixes
+saw those files, so the last column is not blind. It was measured by calling the kernel directly, which reproduced the tester's certified counts for the column before it.
 
-- A zone that is only a name (`Pacific`), or only known words (`Port time`), while `time_zone` is assumed.
-- A number without a time above the header (`Highest,15.5`), under a count's label (`Total,15.5`), or in the form of a setting or a name (`Stop: 13`, `Probe 12`).
-- A column of differences that is named like a temperature (`Deviation (°C)`), and `F` as the name of a unit or a probe in `Unit,F` or `Temp F`.
-- A warning in known words (`Probe,On dock`), and AM or PM in unknown words under an unknown name.
+| Files, without parameters | Revision 4: right, rejected, wrong | First round | Second round |
+|---|---|---|---|
+| 208 ordinary | 172, 36, 0 | 161, 47, 0 | 163, 45, 0 |
+| 314 tricky | 52, 195, 67 | 48, 218, 48 | 51, 261, 2 |
+
+The tester's driver then sets the first parameter that each rejection names, even if the message's condition is false. That reads 44 of the 45 ordinary files rightly;
+no parameter reads times such as `06.00`. Of the 261 tricky ones, it reads 146 rightly and 83 wrongly, mostly by ignoring a part that matters, and 32 stay rejected.
+
+Of the 84,000 misleading logs above, none is wrong and 75,609 are rejected. 22 of the 148 invented exports need a parameter, and still 850 of the 1,200 logs that resemble defects.
+The generators' footers now have a computed mean. Reading 16 MiB took 381 and 394 ms against 385 and 389 ms before, and 557 and 479 ms against 530 and 594 ms with seven columns.
+
+[TD9](bugs/td9-face-value.md) lists what is still read at face value. So are a number in the form of a name (`Probe 12`), and `F` as the name of a unit or a probe in `Unit,F` or `Temp F`.
 
 ## Speed
 

@@ -67,13 +67,11 @@ func readLog(ctx context.Context, budget *work.Budget, options Options, input []
 // Run analyzes the temperature log in input, using the whole budget of meter.
 func Run(ctx context.Context, meter *work.Meter, options Options, input []byte) (Result, error) {
 	parseUnits := countParseUnits(input)
-	budget := newTextBudget(ctx, parseUnits)
-	log, clockStepCount, err := readLog(ctx, budget, options, input)
+	log, clockStepCount, err := readLog(ctx, newTextBudget(ctx, parseUnits), options, input)
 	if err != nil {
 		return Result{}, err
 	}
 	chargeParsing(meter, len(log.Readings), parseUnits)
-	meter.Charge(max(0, budget.GetSpentUnits()-freeTextUnits))
 	result := summarizeLog(log)
 	result.ClockSteps = clockStepCount
 	result.ExcursionCount, result.ExcursionS, result.Excursions = findExcursions(log.Readings, options)

@@ -24,8 +24,8 @@ const (
 	unitsPerNonASCIIByte = 15
 )
 
-// The work on notes, names and remarks is counted as it is done. freeTextUnits of it are not charged, so that a title changes no output.
-const freeTextUnits, maxTextUnits = 20 * work.UnitsPerMs, 200 * work.UnitsPerMs
+// maxTextUnits limits the work on notes, names and remarks. That work is not taken from the rounds, since it would change anomaly_score.
+const maxTextUnits = 200 * work.UnitsPerMs
 
 // newTextBudget returns the budget for the text of a file whose charge is parseUnits.
 func newTextBudget(ctx context.Context, parseUnits int64) *work.Budget {

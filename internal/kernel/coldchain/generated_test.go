@@ -132,6 +132,23 @@ func (l *generatedLog) formatRows(rows ...[]string) (lines []string) {
 	return lines
 }
 
+// formatMean returns the mean of the rows' temperatures with two decimals, so that it is rarely a value of the table.
+func (l *generatedLog) formatMean() string {
+	var sum, count templog.Temperature
+	for _, row := range l.rows {
+		if len(row) <= l.temperatureIndex {
+			continue
+		} else if temperature, isValid := templog.ParseTemperature(row[l.temperatureIndex]); isValid {
+			sum, count = sum+temperature, count+1
+		}
+	}
+	mean := (sum / count).String()
+	if l.delimiter == ";" {
+		return strings.Replace(mean, ".", ",", 1)
+	}
+	return mean
+}
+
 func (l *generatedLog) addOrdinaryParts() {
 	for _, addPart := range []func(){
 		func() { l.appendColumn(l.humidity, func(int) string { return strconv.Itoa(60 + l.IntN(30)) }) },
@@ -146,7 +163,7 @@ func (l *generatedLog) addOrdinaryParts() {
 		},
 		func() { l.preamble = []string{choose(l.Rand, l.metadata...), choose(l.Rand, l.metadata...), ""} },
 		func() {
-			l.footer = []string{"", choose(l.Rand, l.summaries...) + strings.Repeat("|", l.temperatureIndex) + l.rows[0][l.temperatureIndex]}
+			l.footer = []string{"", choose(l.Rand, l.summaries...) + strings.Repeat("|", l.temperatureIndex) + l.formatMean()}
 		},
 		func() { l.rows = slices.Insert(l.rows, 4, l.header) },
 	} {

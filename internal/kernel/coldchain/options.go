@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/ranges"
@@ -54,7 +55,7 @@ func ParseOptions(parameters url.Values) (Options, error) {
 			work.QuoteExcerpt(parameters.Get("time_zone")))
 	}
 	ignoredColumns, columnsError := parseRanges(parameters, "ignore_columns")
-	ignoredLines, linesError := parseRanges(parameters, "ignore_lines")
+	ignoredLines, footerLineCount, linesError := parseIgnoredLines(parameters)
 	if err := cmp.Or(columnsError, linesError); err != nil {
 		return Options{}, err
 	}
@@ -66,6 +67,7 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		MissingValues:     missingValues,
 		IgnoredColumns:    ignoredColumns,
 		IgnoredLines:      ignoredLines,
+		FooterLineCount:   footerLineCount,
 		Minimum:           minimum,
 		Maximum:           maximum,
 		Unit:              parameters.Get("unit"),
@@ -84,6 +86,24 @@ func parseRanges(parameters url.Values, name string) (ranges.Set, error) {
 			name, work.QuoteExcerpt(parameters.Get(name)))
 	}
 	return set, nil
+}
+
+// parseIgnoredLines reads ignore_lines, in which a negative number counts the lines of a footer.
+func parseIgnoredLines(parameters url.Values) (lines ranges.Set, footerLineCount int, err error) {
+	const name = "ignore_lines"
+	var items []string
+	for item := range strings.SplitSeq(parameters.Get(name), ",") {
+		if number, err := strconv.ParseInt(strings.TrimSpace(item), 10, 16); err == nil && number < 0 {
+			footerLineCount = max(footerLineCount, -int(number))
+		} else {
+			items = append(items, item)
+		}
+	}
+	if !parameters.Has(name) || len(items) == 0 {
+		return nil, footerLineCount, nil
+	}
+	lines, err = parseRanges(url.Values{name: {strings.Join(items, ",")}}, name)
+	return lines, footerLineCount, err
 }
 
 func parseLimit(parameters url.Values, name string, defaultValue templog.Temperature) (templog.Temperature, error) {

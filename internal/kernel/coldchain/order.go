@@ -45,7 +45,7 @@ func (o *Options) orderReadings(log *templog.Log) (clockStepCount int, err error
 			clockStepCount++
 		default:
 			return 0, work.Rejectf(work.CodeAmbiguousInput,
-				"line %d: the clock steps back or repeats: %s is not after %s on line %d; set clock_steps=splice to keep the rows in file order",
+				"line %d: the clock steps back or repeats: %s is not after %s on line %d; sort the rows if their times are right, or set clock_steps=splice if the clock was set back",
 				reading.Line, formatTime(reading.UnixMs), formatTime(previous.UnixMs), previous.Line)
 		}
 		previous = reading

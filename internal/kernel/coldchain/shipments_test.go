@@ -178,8 +178,8 @@ var shipmentVariants = map[string]func(*shipment){
 			Number of readings|288 / Storage condition|2-8 °C / Probe location|rear door / Alarm hysteresis|0.5 / Channel|1 / Logger ID|17`), " & ")
 	},
 	"footer": func(s *shipment) {
-		s.footer = strings.Split(s.chooseForm(`Alarm 1|8.0 °C & Alarm 2|2.0 °C / Degree minutes above|67.0 / End of report / Average|`+s.rows[0][1]+` / Page 1 of 1
-			Mean kinetic temperature|`+s.rows[1][1]+` / Signature: / Standard deviation|0.4 / Reviewed by|J. Smith / Total readings|288
+		s.footer = strings.Split(s.chooseForm(`Alarm 1|8.0 °C & Alarm 2|2.0 °C / Degree minutes above|67.0 / End of report / Average|`+s.formatMean()+` / Page 1 of 1
+			Mean kinetic temperature|`+s.formatMean()+` / Signature: / Standard deviation|0.4 / Reviewed by|J. Smith / Total readings|288
 			This report was generated automatically / End of data`), " & ")
 	},
 	"extra column": func(s *shipment) {

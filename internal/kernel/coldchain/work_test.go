@@ -71,7 +71,7 @@ func TestLongTextIsCanceledAtItsNextYield(t *testing.T) {
 	}
 }
 
-func TestTextIsChargedAndLimited(t *testing.T) {
+func TestTextIsLimitedAndChangesNoScore(t *testing.T) {
 	t.Parallel()
 	run := func(noteCount int, parameters string) (coldchain.Result, error) {
 		input := []byte(cleanLog)
@@ -84,14 +84,15 @@ func TestTextIsChargedAndLimited(t *testing.T) {
 	require.NoError(t, err)
 	long, err := run(2000, "")
 	require.NoError(t, err)
-	require.Less(t, long.Rounds, short.Rounds/2)
+	require.Equal(t, short.Summary, long.Summary)
+	require.Equal(t, short.AnomalyScore, long.AnomalyScore)
 	_, err = run(20_000, "")
 	require.ErrorContains(t, err, "exceed the limit of text; set ignore_lines")
 	_, err = run(20_000, "ignore_lines=4-30000")
 	require.NoError(t, err)
 }
 
-func TestWideExportStaysWithinTheFreeText(t *testing.T) {
+func TestWideExportNeedsLittleWorkOnText(t *testing.T) {
 	t.Parallel()
 	input := []byte("Time;Temp" + strings.Repeat(";Humidity (%)", 40) + "\n")
 	for row := range 200 {

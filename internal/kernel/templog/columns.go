@@ -2,6 +2,7 @@ package templog
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -137,7 +138,7 @@ func (p *parser) checkCell(c *column, text string) waiver {
 		return waiverWholeTable
 	}
 	c.isConfirmed = c.isConfirmed || (c.nameHead == kindStatus && tokens.hasAny(kindGood))
-	if tokens.hasAny(kindEquipment) && tokens.hasOnly(kindsState) && c.nameHead != 0 {
+	if tokens.hasAny(kindEquipment) && tokens.hasOnly(kindsState) && !tokens.hasAny(kindDecimal|kindUnit|kindOffset) && c.nameHead != 0 {
 		return waiverNotNeeded
 	} else if slices.ContainsFunc(tokens.listTexts(kindUnit), func(unit string) bool { return unit != p.unit.used }) || tokens.hasAny(kindAdjustment|kindOffset|kindZoneName) ||
 		(tokens.hasAny(kindZone) && (c.nameHead == kindTime || tokens.hasAny(kindTime))) || (c.nameHead == kindTime && !tokens.hasOnly(kindTime|kindLabel|kindEvent)) ||
@@ -213,13 +214,39 @@ func (p *parser) checkTimeColumn(index int, c column) error {
 	if !c.hasOtherThanMeridiem && !p.hasFullClock {
 		return cell.Rejectf("in column %d may be the AM or PM of the time; set time_column=%[1]d if it is, or else ignore_columns=%[1]d", index+1)
 	}
+	if !p.hasFullClock && (hasMeridiemWord(name) || p.mayBeUnknownMeridiem(index, c)) {
+		return cell.Rejectf("in column %d may be the AM or PM of the time; set ignore_columns=%[1]d if it is not, or else write AM or PM and set time_column=%[1]d", index+1)
+	}
 	parsed, isTimestamp := p.timestamps.Parse(cell.Text)
 	hasClock := timestamp.IsClock(cell.Text) || (isTimestamp && parsed.HasClock && !parsed.IsUnix && c.change.Line > 0)
 	isUnknownForm := name.hasAny(kindTime) && !isTimestamp && !isWeekday(cell.Text) && (!c.isCounter || cell.Text != "1")
-	if !p.hasVaryingClock && !c.isExempt && (hasClock || isUnknownForm) && !name.hasAny(kindQuantity|kindSummary|kindZone) && (len(p.times) > 1 || p.firstTimeOfDayMs == 0) {
+	// The parameters vouch for a timestamp that has a time of day, unless this column has the name of one too.
+	mayCompleteDate := hasClock && !p.hasClockColumn && p.firstTimeOfDayMs == 0 && (!p.hasFirstClock || name.matches(kindTime, kindLabel))
+	isExempt := c.isExempt && !mayCompleteDate
+	if !p.hasVaryingClock && !isExempt && (hasClock || isUnknownForm) && !name.hasAny(kindQuantity|kindSummary|kindZone) && (len(p.times) > 1 || p.firstTimeOfDayMs == 0) {
 		return cell.Rejectf("in column %d may be the time of day; set ignore_columns=%[1]d if it is not, or else write it as 14:05 and set time_column=%[1]d", index+1)
+	} else if !p.hasMinutes && !c.isExempt && name.matches(kindTime, 0) && !name.hasAny(kindQuantity) && p.mayBeMissingMinutes(cell.Text) {
+		return cell.Rejectf("in column %d may be the minutes that the times lack; set ignore_columns=%[1]d if it is not, or else write them in the times", index+1)
 	}
 	return nil
+}
+
+// mayBeMissingMinutes reports whether text is a number from 2 to 59 that is no part of the first row's time. 0 and 1 start a counter.
+func (p *parser) mayBeMissingMinutes(text string) bool {
+	minutes, _ := strconv.Atoi(text)
+	return minutes > 1 && minutes < 60 && !slices.ContainsFunc(p.timeColumns, func(index int) bool { return strings.Contains(p.firstRow.GetCell(index), text) })
+}
+
+// mayBeUnknownMeridiem reports whether a column of unknown words stands where AM and PM would, directly after the time of day.
+func (p *parser) mayBeUnknownMeridiem(index int, c column) bool {
+	return !c.isExempt && !c.isIdentity && c.nameHead == 0 && index == p.timeColumns[len(p.timeColumns)-1]+1 && (p.hasClockColumn || p.header.GetCell(index) == "") &&
+		c.first.Text != "" && countDigits(c.first.Text) == 0 && p.lex(truncateName(c.first.Text)).hasOnly(kindsUnknown)
+}
+
+// hasMeridiemWord reports whether tokens have PM without a time of day, with or without periods.
+func hasMeridiemWord(tokens phrase) bool {
+	words := " " + lowerASCII(strings.Join(tokens.listTexts(kindsAny), " ")) + " "
+	return strings.Contains(words, " pm ") || strings.Contains(words, " p m ")
 }
 
 // isWeekday reports whether text is the English name of a day, or its start.
@@ -237,6 +264,14 @@ func (p *parser) rejectCell(index int, cell location, required waiver) error {
 	if p.isWaived(required) {
 		return nil
 	}
-	return cell.Rejectf("in column %d, %s, may name a second sensor, a fault or an adjustment; if it does not, set ignore_columns=%d%s",
-		index+1, work.QuoteExcerpt(p.header.GetCell(index)), index+1, p.formatAlternative(required))
+	advice := ""
+	if p.timestamps.IsTimestamp(p.firstRow.GetCell(index)) {
+		advice = fmt.Sprintf("; if it has the times, set time_column=%d instead", index+1)
+	} else if c := p.columns[index]; isQuantity(c.first.Text) && !isNonzeroOffset(c.first.Text) && !c.isSetting {
+		advice = fmt.Sprintf("; if it has the readings, set temperature_column=%d instead", index+1)
+	} else if c.change.Line == 0 && (p.Unit == "" || p.TimeZone == "") {
+		advice = settingAdvice
+	}
+	return cell.Rejectf("in column %d, %s, may name a second sensor, a fault or an adjustment; if it does not, set ignore_columns=%d%s%s",
+		index+1, work.QuoteExcerpt(p.header.GetCell(index)), index+1, p.formatAlternative(required), advice)
 }

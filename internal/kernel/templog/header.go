@@ -121,8 +121,7 @@ func (p *parser) selectTimeColumns() error {
 		return p.firstRow.LocateCell(date).Rejectf("is not a timestamp; set time_column to a column with times such as 2026-01-31 14:05:00")
 	} else if len(clocks) == 0 && !parsed.IsUnix {
 		clocks = p.listColumns(p.table, func(index int, name string) bool {
-			return isClock(index) && !p.lex(name).hasAny(kindQuantity|kindSummary) &&
-				(parsed.GetTimeOfDayMs() == 0 || (dateParameter == "" && p.lex(name).matches(kindTime, kindLabel)))
+			return isClock(index) && isClockName(p.lex(name), &parsed, dateParameter != "", index == date+1 || index == date-1)
 		})
 	}
 	if len(clocks) > 1 {
@@ -135,13 +134,28 @@ func (p *parser) selectTimeColumns() error {
 	clock := p.firstRow.GetCell(append(clocks, date)[0])
 	if len(meridiems) == 0 && !strings.ContainsAny(clock[strings.LastIndexByte(clock, ':')+1:], "Mm") {
 		meridiems = p.listColumns(p.table, func(index int, name string) bool {
-			return isMeridiem(index) && (p.lex(name).hasAny(kindTime) || !p.lex(name).hasAny(kindPerson|kindLabel))
+			return isMeridiem(index) && (p.lex(name).hasAny(kindTime) || p.lex(name).hasOnly(0) ||
+				(!p.lex(name).hasAny(kindPerson|kindLabel) && index == append(clocks, date)[0]+1))
 		})
 	}
 	p.timeColumns = slices.Concat([]int{date}, clocks, meridiems[:min(len(meridiems), 1)])
 	p.hasClockColumn = len(clocks) == 1
 	p.mayBeCounter, p.mayBeCompactDates, p.hasOnlyDottedDates = parsed.IsUnix, parsed.IsUnix, true
 	return nil
+}
+
+// isClockName reports whether a column of times such as 18:30 completes or repeats date. Under any other name, it may hold durations.
+func isClockName(name phrase, date *timestamp.Timestamp, isDateSelected, isAdjacent bool) bool {
+	switch {
+	case name.hasAny(kindQuantity | kindSummary), slices.ContainsFunc(name, isPlural):
+		return false
+	case !date.HasClock:
+		return name.matches(kindTime, kindZone) || (isAdjacent && (!name.hasAny(kindTime) || name.hasOnly(kindsTimeName|kindZone)))
+	case date.GetTimeOfDayMs() == 0:
+		return name.matches(kindTime, 0)
+	default:
+		return !isDateSelected && name.matches(kindTime, kindLabel)
+	}
 }
 
 // readTemperatureName takes the unit from a name with exactly one. The default unit needs: subject* temperature qualifier*
@@ -172,6 +186,27 @@ func (p *parser) readTemperatureName(name location) error {
 		p.addLetterMention(name, tokens)
 	}
 	return nil
+}
+
+// checkDifferences rejects an inferred column whose name has an unknown word and whose values are mostly near zero, as differences are.
+func (p *parser) checkDifferences() error {
+	const maxDifference, maxNounBytes = 1_00, len("températures")
+	name := location{Line: p.header.Line, Text: p.getFullName(p.temperatureColumn)}
+	if p.TemperatureColumn != "" || !slices.ContainsFunc(p.lex(name.Text), func(t token) bool {
+		return t.kind&kindsUnknown != 0 || (t.kind&kindTemperature != 0 && len(t.text) > maxNounBytes)
+	}) {
+		return nil
+	}
+	zero, nearZeroCount := convertToCelsius(0, p.unit.used), 0
+	for _, reading := range p.log.Readings {
+		if abs(reading.Temperature-zero) <= maxDifference {
+			nearZeroCount++
+		}
+	}
+	if 2*nearZeroCount <= len(p.log.Readings) {
+		return nil
+	}
+	return name.Rejectf("may hold differences, since most values are near 0; if they are temperatures, set temperature_column=%d", p.temperatureColumn+1)
 }
 
 // isCertainUnit reports whether the unit at position of the temperature column's name, whose noun is at head, can only be that

@@ -28,10 +28,12 @@ const (
 	kindAdjustment
 	kindFault
 	kindReserved
-	// These divide the words of kindZone, kindSummary and kindLabel further.
+	// These divide the words of kindZone, kindQuantity, kindSummary and kindLabel further.
 	kindZoneName
 	kindStatistic // Lies within the range of the readings.
 	kindCount     // A count or a spread, which is no temperature.
+	kindProperty  // Its number describes the logger or the document.
+	kindBound     // Tells which limit is meant.
 	// A word that is no keyword is a name if it starts with a capital.
 	kindName
 	kindWord
@@ -64,7 +66,10 @@ var keywords = indexKeywords(map[kind]string{
 	kindZoneName: `cet cest eet bst est edt cst cdt mst pst pdt aest`,
 	kindStatistic: `min max minimum maximum maks mínimo máximo highest lowest average avg mean median mittelwert höchstwert tiefstwert moyenne promedio media
 		gjennomsnitt snitt gemiddelde mkt`,
-	kindCount:       `std stdev total count sum number duration accuracy resolution hysteresis`,
+	kindCount: `std stdev total count sum number duration accuracy resolution hysteresis`,
+	kindProperty: `page sheet interval rate frequency delay version firmware software hardware model memory duration accuracy resolution hysteresis
+		limit threshold grenzwert* grenze seuil`,
+	kindBound:       `high low upper lower min max minimum maximum alarm`,
 	kindTemperature: `temp temperat* températ* tmp t thermocouple`,
 	kindValue:       `value reading measurement wert werte messwert valeur valor verdi`,
 	kindUnitLabel:   `unit einheit enhet unité unidad eenheid`,

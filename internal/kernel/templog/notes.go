@@ -10,6 +10,9 @@ import (
 // maxCellBytes bounds the distinct cells of words, so that a column of identifiers leaves the budget to the notes.
 const maxCellBytes = 64 << 10
 
+// settingAdvice ends a rejection whose parameter alone would discard a unit or a zone.
+const settingAdvice = "; if it gives the unit or the zone, also set unit or time_zone"
+
 var (
 	// labelEndPattern matches the end of a label within a cell, as in "Model: TL-30".
 	labelEndPattern = regexp.MustCompile(`(\D):|[:?] `)
@@ -22,7 +25,7 @@ var (
 // isFreeText is set if it has no keyword of an event or a description, which is allowed only above and below the rows.
 type verdict struct {
 	required                waiver
-	cause                   string
+	cause, advice           string
 	isStatement, isFreeText bool
 	// isBelowHeader is set if the note first appears directly below the header, and so belongs to it.
 	isBelowHeader bool
@@ -72,7 +75,7 @@ func (p *parser) readNote(note record) error {
 	// A number in the temperature column is a summary only below all rows, and under a label that is not repeated.
 	if label := note.GetCell(p.timeColumns[0]); isInTable && isQuantity(cell) {
 		if p.strayReading == nil {
-			p.strayReading = source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set ignore_lines=%d", note.Line)
+			p.strayReading = source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set %s", p.formatIgnoredLine(note.Line))
 		}
 		if p.labelCounts[note.Cells[0]]++; p.labelCounts[note.Cells[0]] > 2 || (label != "" && isDigit(label[0])) || (result.required > waiverNotNeeded && p.lex(note.Cells[0]).hasOnly(0) && p.lex(label).hasOnly(0)) {
 			return p.strayReading
@@ -86,7 +89,7 @@ func (p *parser) readNote(note record) error {
 		p.strayReading = source.Rejectf("is an unknown event; if it does not affect the readings, set ignore_lines=%d%s", note.Line, p.formatAlternative(waiverTemperatureColumn))
 	}
 	if !p.isWaived(result.required) {
-		return source.Rejectf("%s; if it does not affect the readings, set ignore_lines=%d%s", result.cause, note.Line, p.formatAlternative(result.required))
+		return source.Rejectf("%s; if it does not affect the readings, set %s%s%s", result.cause, p.formatIgnoredLine(note.Line), p.formatAlternative(result.required), result.advice)
 	} else if !result.isStatement {
 		p.log.IgnoredLines = append(p.log.IgnoredLines, note.Line)
 	}
@@ -97,6 +100,9 @@ func (p *parser) readNote(note record) error {
 func (p *parser) readDistinctNote(note record, source location) verdict {
 	fields, unitDoubtCount, zoneDoubtCount := p.splitFields(note.Cells), p.unit.doubtCount, p.zone.doubtCount
 	result := p.checkNote(fields, location{Line: note.Line, Text: strings.Join(note.Cells, ",")})
+	if all := slices.Concat(fields...); all.hasAny(kindsUnknown|kindsMeasurement|kindTime|kindZone|kindOffset|kindUnit) && (p.Unit == "" || p.TimeZone == "") {
+		result.advice = settingAdvice
+	}
 	result.isBelowHeader = result.isStatement && note.Line > p.header.Line && note.Line < p.firstRow.Line
 	if result.required != waiverByNumber && p.budget.Err() == nil {
 		p.collectQuotedValues(note, fields)
@@ -147,6 +153,7 @@ func (p *parser) checkNote(fields []phrase, text location) verdict {
 		p.unit.addDoubt(text)
 		p.zone.addDoubt(text)
 	}
+	p.addSettingDoubts(fields, text)
 	result := checkNumbers(fields)
 	if result.required == waiverNotNeeded && !isDescription(all, label, all[len(label):]) {
 		return verdict{required: waiverTemperatureColumn, cause: "is not a title, a description or a summary, and may report a fault"}
@@ -167,6 +174,25 @@ func isInUnknownLanguage(fields []phrase, all phrase) bool {
 	}
 	isForeign := nonASCIIPattern.MatchString(strings.Join(label.listTexts(kindsUnknown), ""))
 	return len(fields) > 1 && (isForeign || label.hasAny(kindTemperature|kindValue)) && label.hasOnly(kindsUnknown|kindTemperature|kindValue)
+}
+
+// addSettingDoubts rules out the defaults for a note that has the form of a unit or a zone, whatever its words are:
+// "Pacific", "Port time", or an unknown label with a value of one word or an offset.
+func (p *parser) addSettingDoubts(fields []phrase, text location) {
+	label, last := fields[0], fields[len(fields)-1]
+	isUnknown := func(t token) bool { return t.kind&kindsUnknown != 0 || isAbbreviation(t) }
+	hasNoKeyword := !slices.ContainsFunc(label, func(t token) bool { return !isUnknown(t) && t.kind != kindFiller }) && slices.ContainsFunc(label, isUnknown)
+	isProperName := len(label) > 1 && !label.hasAny(^kindName)
+	switch {
+	case len(fields) == 1 && hasNoKeyword && !isProperName, len(fields) == 2 && hasNoKeyword && len(last) == 1 && len(last[0].text) > 1 && isAbbreviation(last[0]):
+		p.unit.addDoubt(text)
+		p.zone.addDoubt(text)
+	case len(fields) == 2 && hasNoKeyword && len(last) == 1 && last.hasAny(kindsUnknown|kindFalse|kindSummary):
+		p.unit.addDoubt(text)
+	case (hasNoKeyword || len(fields) == 1) && len(last) == 1 && isNonzeroOffset(last[0].text),
+		len(last) == 2 && last[0].kind&(kindLabel|kindDevice) != 0 && last[1].kind&kindTime != 0 && len(fields) <= 2 && !strings.HasSuffix(strings.TrimRight(text.Text, ", _"), ":"):
+		p.zone.addDoubt(text)
+	}
 }
 
 // isAdjustment reports whether a note gives an offset or a factor that is neither neutral nor applied.
@@ -235,7 +261,7 @@ func isDescription(all, label, value phrase) bool {
 		return !value.hasAny(kindsUnknown) || (value.hasAny(kindLabel|kindEvent) && !value.hasAny(kindVerb|kindValue))
 	case len(value) > 0 || !all.hasAny(kindsUnknown):
 		return true
-	case all.hasAny(kindVerb) || (all.hasAny(kindValue) && all.hasAny(kindWord) && !all.hasAny(kindLabel)): // A sentence is about something else.
+	case all.hasAny(kindVerb) || (all.hasAny(kindValue) && all.hasAny(kindWord|kindsNumber) && !all.hasAny(kindLabel)): // A sentence is about something else.
 		return !all.hasAny(kindValue | kindTemperature | kindDevice | kindTime)
 	default: // A title in other letters is a name, or has a keyword.
 		return !nonASCIIPattern.MatchString(strings.Join(all.listTexts(kindWord), "")) || all.hasAny(kindLabel|kindTemperature)

@@ -24,6 +24,8 @@ type Options struct {
 	TimeColumn, TemperatureColumn string
 	MissingValues                 MissingValues
 	IgnoredColumns, IgnoredLines  ranges.Set
+	// FooterLineCount is the number of lines at the end of a file in which everything but rows is ignored.
+	FooterLineCount int
 	// Minimum and Maximum are the allowed range.
 	Minimum, Maximum Temperature
 }
@@ -77,6 +79,15 @@ func (p *parser) formatAlternative(required waiver) string {
 	return fmt.Sprintf(", or set temperature_column=%d to declare all its readings valid", p.temperatureColumn+1)
 }
 
+// formatIgnoredLine returns the parameter that ignores line, and for a line near the end also its form for any number of rows.
+func (p *parser) formatIgnoredLine(line int) string {
+	const maxFooterLineCount = 30
+	if count := p.lastLine - line + 1; line > p.firstRow.Line && count <= maxFooterLineCount {
+		return fmt.Sprintf("ignore_lines=%d (or -%d, counted from the end)", line, count)
+	}
+	return fmt.Sprint("ignore_lines=", line)
+}
+
 // Work units of text, besides those of the lexer.
 const (
 	unitsPerToken, unitsPerTokenPair, unitsPerName, unitsPerColumn = 40, 10, 40, 1000
@@ -123,7 +134,7 @@ func Parse(ctx context.Context, budget *work.Budget, input []byte, options Optio
 	switch err = p.readLog(ctx, text); {
 	case ctx.Err() != nil:
 		return Log{}, ctx.Err()
-	case budget.Err() != nil:
+	case budget.Err() != nil, p.timestamps.IsFull():
 		return Log{}, work.Rejectf(work.CodeInputTooLarge, "line %d: the notes, names and remarks up to here exceed the limit of text; "+
 			"set ignore_lines or ignore_columns to those that do not affect the readings", max(p.line, 1))
 	default:
@@ -144,7 +155,7 @@ func (p *parser) readLog(ctx context.Context, text []byte) error {
 	}
 	p.log.TemperatureColumn, p.log.TemperatureName = p.temperatureColumn+1, p.header.GetCell(p.temperatureColumn)
 	// A constant column can state the unit or the zone.
-	err := cmp.Or(p.checkDecimalCommas(), p.checkColumns(), p.checkRanges(), p.unit.check(), p.zone.check(), p.dateOrder.check(), p.resolveTimes(), p.checkQuotedValues())
+	err := cmp.Or(p.checkDecimalCommas(), p.checkColumns(), p.checkRanges(), p.unit.check(), p.zone.check(), p.dateOrder.check(), p.resolveTimes(), p.checkQuotedValues(), p.checkDifferences())
 	for _, applied := range []*setting{&p.unit, &p.zone} {
 		if applied.isAssumed() {
 			p.log.Assumed = append(p.log.Assumed, applied.name)

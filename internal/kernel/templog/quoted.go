@@ -26,7 +26,9 @@ func (p *parser) collectQuotedValues(note record, fields []phrase) {
 	hasClock := slices.ContainsFunc(all, isClockToken)
 	// The cells beside a summary's temperature summarize their own columns.
 	if cell := note.GetCell(p.temperatureColumn); isInTable && isQuantity(cell) && len(times) == 0 && len(note.TrimCells()) <= p.width {
-		p.quotedValues = append(p.quotedValues, quotedValue{source, cell, all, nil, hasRowCell})
+		if hasRowCell || !p.isDeclaredSetting(all) {
+			p.quotedValues = append(p.quotedValues, quotedValue{source, cell, all, nil, hasRowCell})
+		}
 		return
 	}
 	var label phrase
@@ -48,15 +50,29 @@ func (p *parser) collectQuotedValues(note record, fields []phrase) {
 				continue
 			case len(times) > 0 && !all.hasAny(kindDate) && index == 0 && label.hasAny(kindTime|kindCount) && label.hasAny(kindSummary) && !slices.ContainsFunc(field, isClockToken):
 				continue // "Time above 8 °C,00:30:00"
+			case isCell && index > 0 && slices.Equal(fields[index-1], label) && p.isDeclaredSetting(label):
+				continue
 			case len(times) > 0:
-			case isInTable && isInteger && isCell && label.matches(kindLabel|kindDevice, 0) && !strings.ContainsAny(source.Text, Delimiters):
+			case isInTable && isInteger && isCell && label.matches(kindLabel|kindDevice, 0) && (label.hasAny(kindProperty|kindDevice) || slices.ContainsFunc(label, isPlural)) &&
+				!strings.ContainsAny(source.Text, Delimiters):
 				continue // "Page: 1"
+			case !isInTable && isCell && index == 1 && label.matches(kindStatistic, kindTemperature) && !label.hasAny(kindBound): // "Highest,15.5"
 			case !isInTable && ((isInteger && !label.hasAny(kindSummary)) || !label.hasAny(kindValue) || label.hasAny(kindQuantity|kindAdjustment)):
 				continue // Above the table, a number without a time is a setting.
 			}
 			p.quotedValues = append(p.quotedValues, value)
 		}
 	}
+}
+
+// isDeclaredSetting reports whether the parameters name the whole table, and label names a limit, a property or another quantity.
+func (p *parser) isDeclaredSetting(label phrase) bool {
+	if !p.NamesWholeTable() {
+		return false
+	} else if label.hasAny(kindSummary) {
+		return label.matches(kindProperty, kindBound|kindTemperature)
+	}
+	return label.matches(kindProperty, kindLabel) || (label.matches(kindQuantity, 0) && !p.lex(p.getFullName(p.temperatureColumn)).hasAny(kindQuantity))
 }
 
 // listTimes returns the dates and times of day among tokens. A time of day joins the last date before it, or else the first one.
@@ -97,9 +113,7 @@ func isNumberField(field phrase) bool {
 // isBesideUnknownTime reports whether the number at position of a field adjoins a time in an unknown notation, such as 20260313 or 46094.3.
 func isBesideUnknownTime(fields []phrase, index, position int) bool {
 	const minFieldDigits, minTokenDigits = 6, 8 // A container's number has six digits before its check digit.
-	countDigits := func(tokens phrase) int {
-		return len(slices.DeleteFunc([]byte(strings.Join(tokens.listTexts(kindsAny), "")), func(character byte) bool { return !isDigit(character) }))
-	}
+	countFieldDigits := func(field phrase) int { return countDigits(strings.Join(field.listTexts(kindsAny), "")) }
 	if field := fields[index]; !isNumberField(field) {
 		return position > 0 && isInteger(field[position-1].text) && len(field[position-1].text) >= minTokenDigits
 	}
@@ -107,13 +121,13 @@ func isBesideUnknownTime(fields []phrase, index, position int) bool {
 	if fields[0].hasAny(kindSummary | kindQuantity | kindAdjustment) {
 		minPreviousDigits = minFieldDigits
 	}
-	return (index > 1 && countDigits(fields[index-1]) >= minPreviousDigits) || (index+1 < len(fields) && countDigits(fields[index+1]) >= minFieldDigits)
+	return (index > 1 && countFieldDigits(fields[index-1]) >= minPreviousDigits) || (index+1 < len(fields) && countFieldDigits(fields[index+1]) >= minFieldDigits)
 }
 
 // isPartOfName reports whether the integer at position belongs to the word before it, as in "Reefer 1", "Page 1 of 2" and "Jun 15".
 // Beside a time of day, that word must be known.
 func isPartOfName(field phrase, position int, hasClock bool) bool {
-	if position >= 2 && field[position-1].kind == kindFiller && field[position-2].kind&kindInteger != 0 && (!hasClock || position > 2) {
+	if position >= 2 && field[position-1].kind == kindFiller && isInteger(field[position-2].text) && (!hasClock || position > 2) {
 		return position == 2 || isPartOfName(field, position-2, hasClock)
 	} else if position == 0 { // "4 rows" and "4 of 4"
 		return !hasClock && (field[1:].hasAny(kindLabel|kindValue) || (len(field) > 2 && field[1].kind == kindFiller && field[2].kind&kindInteger != 0))
@@ -127,7 +141,7 @@ func isPartOfName(field phrase, position int, hasClock bool) bool {
 func (p *parser) checkQuotedValues() error {
 	for _, quoted := range p.quotedValues {
 		if !p.isAccountedFor(quoted) {
-			return quoted.source.Rejectf("may be a reading outside the table; if it is none, set ignore_lines=%d", quoted.source.Line)
+			return quoted.source.Rejectf("may be a reading outside the table; if it is none, set %s", p.formatIgnoredLine(quoted.source.Line))
 		}
 	}
 	return nil
@@ -149,6 +163,9 @@ func (p *parser) isAccountedFor(quoted quotedValue) bool {
 		return false
 	case len(quoted.times) > 0:
 		return isSummary && slices.ContainsFunc(quoted.times, func(text string) bool { return p.hasReadingAt(text, isNear) })
+	case quoted.label.matches(kindCount, 0) && !quoted.label.hasAny(kindProperty): // A number of rows, or a spread.
+		return value >= 0 && ((isInteger(quoted.text) && value <= int64(len(readings)+p.log.MissingCount)*quantityScale) ||
+			temperature-convertToCelsius(0, cmp.Or(unit, p.unit.used)) <= p.highest-p.lowest+tolerance)
 	case quoted.label.hasAny(kindCount), isSummary && quoted.label.hasAny(kindTime) && !quoted.label.hasAny(kindStatistic): // "Minutes above,67"
 		return true
 	case isInteger(quoted.text) && value <= int64(len(readings)+p.log.MissingCount)*quantityScale && slices.ContainsFunc(quoted.label, isPlural):

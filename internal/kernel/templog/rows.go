@@ -17,6 +17,8 @@ import (
 type rowState struct {
 	columns         []column
 	lowest, highest Temperature
+	// lastLine is the last line of the file that has content.
+	lastLine int
 	// strayReading is the rejection for a line that is a footer only if no row follows it.
 	strayReading error
 	// otherHeader is the rejection for a line that may name the columns of the rows below it.
@@ -30,7 +32,8 @@ type rowState struct {
 
 func (p *parser) readRecords(ctx context.Context, text []byte) error {
 	const minRowBytes = len("1772323200,4\n")
-	maxRowCount := min(bytes.Count(text, []byte("\n")), len(text)/minRowBytes) + 1
+	p.lastLine = bytes.Count(bytes.TrimRight(text, " \r\n"+Delimiters), []byte("\n")) + 1
+	maxRowCount := min(p.lastLine, len(text)/minRowBytes) + 1
 	p.log.Readings, p.times = make([]Reading, 0, maxRowCount), make([][timestamp.OrderCount]int64, 0, maxRowCount)
 	p.lowest, p.highest = maxTemperature, -maxTemperature
 	for reader := csvrecord.NewReader(ctx, text, p.delimiter); p.budget.Err() == nil; {
@@ -50,22 +53,27 @@ func (p *parser) readRecords(ctx context.Context, text []byte) error {
 	return p.budget.Err()
 }
 
-// checkEnclosedRows rejects a cell that has a line with a delimiter and a time, as the rows between two ditto marks do.
+// checkEnclosedRows rejects a cell that has a line with a delimiter and a time or a number, as the rows between two ditto marks do.
 func (p *parser) checkEnclosedRows(cells []location, delimiter rune) error {
 	for _, cell := range cells {
 		for index, line := range strings.Split(cell.Text, "\n") {
 			fields := strings.Split(line, string(delimiter))
 			if p.budget.Spend(unitsPerNoteLine*int64(len(fields))) == nil && len(fields) > 1 && !p.IgnoredLines.Contains(cell.Line+index) &&
-				slices.ContainsFunc(fields, func(field string) bool {
-					field = strings.Trim(field, "\" ")
-					return p.timestamps.IsTimestamp(field) || timestamp.IsClock(field)
-				}) {
+				slices.ContainsFunc(fields, mayBeRowCell) {
 				return location{Line: cell.Line, Text: strings.TrimSpace(cell.Text)}.Rejectf(
 					"is quoted across lines and may enclose rows; remove stray quotation marks, or set ignore_lines=%d if that line is no row", cell.Line+index)
 			}
 		}
 	}
 	return nil
+}
+
+// mayBeRowCell reports whether field starts with a number, or has the digits of a date in any notation.
+func mayBeRowCell(field string) bool {
+	const minDateDigits = 5
+	field = strings.TrimSpace(strings.ReplaceAll(field, `"`, ""))
+	word, _, _ := strings.Cut(field, " ")
+	return countDigits(field) >= minDateDigits || (countDigits(word) > 0 && (isNumeric(word) || isQuantity(word)))
 }
 
 func (p *parser) readRecord(current record) error {
@@ -85,13 +93,17 @@ func (p *parser) readRecord(current record) error {
 			return p.readRow(current, &parsed, timeCell)
 		}
 	}
-	if err := p.budget.Spend(unitsPerNoteLine + unitsPerName*int64(len(current.Cells))); err != nil {
+	if p.lastLine-current.Line < p.FooterLineCount && current.Line > p.firstRow.Line {
+		p.log.IgnoredLines = append(p.log.IgnoredLines, current.Line)
+		return nil
+	} else if err := p.budget.Spend(unitsPerNoteLine + unitsPerName*int64(len(current.Cells))); err != nil {
 		return err
 	}
 	// A file that was appended to another one keeps its byte-order mark.
 	isRepeated := func(other record) bool {
 		return slices.EqualFunc(other.Cells, current.TrimCells(), func(a, b string) bool {
-			return a == b || lowerASCII(a) == lowerASCII(strings.Trim(b, "\ufeff\""))
+			trimmed := strings.Trim(b, "\ufeff\"") // Comparing the lengths first bounds the work by the bytes of current.
+			return a == b || (len(a) == len(trimmed) && lowerASCII(a) == lowerASCII(trimmed))
 		})
 	}
 	if isRepeated(p.header) {
@@ -189,5 +201,5 @@ func (p *parser) checkDecimalCommas() error {
 }
 
 func rejectSplitRow(row location) error {
-	return row.Rejectf("may have an unquoted decimal comma; quote such values, or set decimal_separator=point")
+	return row.Rejectf("may have an unquoted decimal comma; quote such values, or set decimal_separator=point if the comma separates two columns")
 }

@@ -139,8 +139,23 @@ func (s *setting) check() error {
 	}
 }
 
-// isDenial reports whether a note switches its subject off, as "Celsius,No" does.
-func isDenial(tokens phrase) bool { return tokens[len(tokens)-1].kind&kindFalse != 0 }
+// isDenial reports whether a note switches its only unit or zone off, as "Celsius,No" does.
+func isDenial(tokens phrase) bool {
+	subject := slices.IndexFunc(tokens, func(t token) bool { return t.kind&(kindUnit|kindOffset|kindZoneName) != 0 })
+	return subject >= 0 && subject == len(tokens)-2 && tokens[subject+1].kind&kindFalse != 0 && !isNonzeroOffset(tokens[subject].text)
+}
+
+// cutDeniedDaylight returns tokens without a part such as "Daylight saving: off". isDenied is false if they have none.
+func cutDeniedDaylight(tokens phrase) (rest phrase, isDenied bool) {
+	for start := range len(tokens) - 1 {
+		if bounds := daylightPattern.FindStringIndex(tokens[start].text + " " + tokens[start+1].text); bounds == nil || bounds[0] > 0 {
+			continue
+		}
+		end := start + 1 + slices.IndexFunc(tokens[start+1:], func(t token) bool { return t.kind&(kindsUnknown|kindTime|kindAdjustment) == 0 })
+		return slices.Concat(tokens[:start], tokens[end+1:]), tokens[end].kind&kindFalse != 0
+	}
+	return tokens, false
+}
 
 // isUnitLetter reports whether t is a letter that would be another unit than the default in another position.
 func isUnitLetter(t token) bool {
@@ -207,6 +222,16 @@ func (p *parser) readZoneAndFormat(source location, tokens phrase, isName bool) 
 			p.dateOrder.addStatement(timestamp.Orders[order], source)
 		}
 	}
+	if tokens.hasAny(kindTime) && hasMeridiemWord(tokens) {
+		p.meridiemNote = cmp.Or(p.meridiemNote, source)
+	}
+	if daylightPattern.MatchString(source.Text) {
+		var isDenied bool
+		if tokens, isDenied = cutDeniedDaylight(tokens); !isDenied {
+			p.zone.addException(source)
+			return false
+		}
+	}
 	if len(tokens) == 0 {
 		return false
 	}
@@ -216,11 +241,6 @@ func (p *parser) readZoneAndFormat(source location, tokens phrase, isName bool) 
 	}
 	isAboutZone := tokens.hasAny(kindZone | kindOffset)
 	switch zone := parseOffset(tokens); {
-	case daylightPattern.MatchString(source.Text):
-		if !tokens.hasAny(kindFalse) {
-			p.zone.addException(source)
-		}
-		return false
 	case zone != "" && (isAboutZone || isName) && tokens.hasOnly(modifiers) && !tokens.hasAny(kindDate|kindIdentifier):
 		p.zone.addStatement(zone, source)
 		return true
@@ -228,7 +248,8 @@ func (p *parser) readZoneAndFormat(source location, tokens phrase, isName bool) 
 		p.zone.addException(source)
 	case tokens.hasAny(kindZone), isAboutZone && (tokens.hasOnly(kindTime|kindFalse) || tokens.hasAny(kindAdjustment)) && !tokens.hasAny(kindDate),
 		slices.ContainsFunc(tokens.listTexts(kindOffset), isNonzeroOffset), (isName || tokens.hasAny(kindDate)) && slices.ContainsFunc(tokens.listTexts(kindMeasure|kindDecimal), isNonzeroOffset),
-		tokens.hasAny(kindTime) && tokens.hasAny(kindVerb), isName && tokens.hasAny(kindDecimal):
+		tokens.hasAny(kindTime) && tokens.hasAny(kindVerb), isName && tokens.hasAny(kindDecimal),
+		len(tokens) > 1 && tokens[len(tokens)-2].kind&kindTime != 0 && isAbbreviation(tokens[len(tokens)-1]):
 		p.zone.addDoubt(source)
 	}
 	if p.addZoneMentions(source, tokens); isName {
@@ -249,7 +270,15 @@ func parseOffset(tokens phrase) string {
 
 // addZoneMentions records the zones that tokens name, unless they belong to a time of their own.
 func (p *parser) addZoneMentions(source location, tokens phrase) {
-	if len(tokens) == 0 || isDenial(tokens) || (!tokens.hasAny(kindZone) && (tokens.hasAny(kindDate) || slices.ContainsFunc(tokens, isClockToken))) {
+	isTime := func(t token) bool { return t.kind&kindDate != 0 || isClockToken(t) }
+	if len(tokens) == 0 || isDenial(tokens) {
+		return
+	} else if !tokens.hasAny(kindZone) && slices.ContainsFunc(tokens, isTime) {
+		for index, t := range tokens {
+			if t.kind&kindOffset != 0 && !slices.ContainsFunc(tokens[max(0, index-1):min(len(tokens), index+2)], isTime) {
+				p.addZoneMentions(source, tokens[index:index+1])
+			}
+		}
 		return
 	}
 	hasNumber := slices.ContainsFunc(tokens.listTexts(kindsNumber|kindMeasure), func(text string) bool { return strings.ContainsAny(text, "123456789") })
@@ -271,11 +300,12 @@ func (p *parser) addZoneMentions(source location, tokens phrase) {
 	}
 }
 
-// mayGiveOffset reports whether a note has a signed number beside a word for time, or a number beside UTC.
+// mayGiveOffset reports whether a note has a number in the form of an offset, a signed one beside a word for time, or any beside UTC.
 func mayGiveOffset(tokens phrase) bool {
 	return !tokens.hasAny(kindDate|kindTemperature|kindUnit) && slices.ContainsFunc(tokens.listTexts(kindsNumber|kindMeasure), func(text string) bool {
 		isSigned := !isDigit(text[0])
-		return strings.ContainsAny(text, "123456789") && ((isSigned && tokens.hasAny(kindTime)) || (tokens.hasAny(kindOffset) && !slices.ContainsFunc(tokens, isClockToken)))
+		return strings.ContainsAny(text, "123456789") && ((isSigned && (tokens.hasAny(kindTime) || (countDigits(text) > 2 && isNonzeroOffset(text) && !strings.ContainsAny(text, ".,")))) ||
+			(tokens.hasAny(kindOffset) && !slices.ContainsFunc(tokens, isClockToken)))
 	})
 }
 
@@ -295,11 +325,19 @@ func mayNameZone(text string, tokens phrase) bool {
 		previous := tokens[max(0, index-1):index]
 		isAfterPreposition := index > 1 && previous[0].kind == kindFiller && tokens[index-2].kind&kindTime != 0 && (t.kind == kindName || strings.HasSuffix(tokens[index-2].text, "s"))
 		isBesideClock := t.kind == kindName && index > 0 && hasClock && (isClockToken(previous[0]) || previous.hasAny(kindTime))
-		if isAboutTime || isAfterPreposition || isBesideClock || (!isUppercase && abbreviationPattern.MatchString(t.text)) || (valueIndex < 0 && endsWithTimeWord(t.text)) {
+		isZoneAbbreviation := !isUppercase && abbreviationPattern.MatchString(t.text) && !tokens[index+1:min(len(tokens), index+2)].hasAny(kindName)
+		if isAboutTime || isAfterPreposition || isBesideClock || isZoneAbbreviation || (valueIndex < 0 && endsWithTimeWord(t.text)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isAbbreviation reports whether t is a short word in uppercase. It may then be a zone, even if it spells a filler or a label, as ET does.
+func isAbbreviation(t token) bool {
+	const maxLetterCount = 4
+	return len(t.text) <= maxLetterCount && strings.Trim(t.text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" && t.kind&(kindTime|kindOffset|kindGood) == 0 &&
+		(t.kind == kindName || len(t.text) <= len("ET")) && !timestamp.IsMeridiem(t.text)
 }
 
 // endsWithTimeWord reports whether word is a compound such as "Ortszeit".

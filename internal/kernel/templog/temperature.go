@@ -128,6 +128,15 @@ func isQuantity(text string) bool {
 
 func isDigit(character byte) bool { return character-'0' <= 9 }
 
+func countDigits(text string) (count int) {
+	for index := range len(text) {
+		if isDigit(text[index]) {
+			count++
+		}
+	}
+	return count
+}
+
 func isLetter(character byte) bool { return (character|0x20)-'a' <= 'z'-'a' }
 
 func isInteger(text string) bool {

@@ -18,8 +18,10 @@ type timeState struct {
 	offsetMs                                            int64
 	mayBeCounter, mayBeCompactDates, hasOnlyDottedDates bool
 	// These tell how complete the times of day are. hasFullClock is set once one cannot lack an AM or a PM.
-	firstTimeOfDayMs              int64
-	hasVaryingClock, hasFullClock bool
+	firstTimeOfDayMs                                         int64
+	hasFirstClock, hasMinutes, hasVaryingClock, hasFullClock bool
+	// meridiemNote is the first name or note that says that times are PM.
+	meridiemNote location
 	// These count the rows whose offset may be the end of a range: it differs from the last one, or follows the time of day.
 	changedOffsetCount, laterOffsetCount int
 }
@@ -76,9 +78,10 @@ func (p *parser) addTime(parsed *timestamp.Timestamp, cell location) {
 	}
 	timeOfDayMs := parsed.GetTimeOfDayMs()
 	if len(p.times) == 0 {
-		p.firstTimeOfDayMs = timeOfDayMs
+		p.firstTimeOfDayMs, p.hasFirstClock = timeOfDayMs, parsed.HasClock
 	}
 	p.hasVaryingClock = p.hasVaryingClock || timeOfDayMs != p.firstTimeOfDayMs
+	p.hasMinutes = p.hasMinutes || timeOfDayMs%msPerHour != 0
 	p.hasFullClock = p.hasFullClock || parsed.HasMeridiem || parsed.IsUnix || timeOfDayMs < msPerHour || timeOfDayMs >= 13*msPerHour
 	if parsed.MayBeRange && (-p.offsetMs > timeOfDayMs || p.offsetMs == 0) && !strings.Contains(cell.Text, "T") {
 		p.laterOffsetCount++
@@ -99,7 +102,9 @@ func (p *parser) resolveTimes() error {
 	if declared == "" && p.hasOnlyDottedDates {
 		declared = "dmy"
 	}
-	if p.TimeColumn == "" && (p.mayBeCompactDates || (p.mayBeCounter && len(p.times) > 1)) {
+	if p.meridiemNote.Line > 0 && !p.hasFullClock {
+		return p.meridiemNote.Rejectf("may give the AM or PM that the times lack; write it in each row, or set ignore_lines=%d if they are 24-hour times", p.meridiemNote.Line)
+	} else if p.TimeColumn == "" && (p.mayBeCompactDates || (p.mayBeCounter && len(p.times) > 1)) {
 		return cell.Rejectf("may be Unix time, a counter or a date without separators; export dates, or set time_column")
 	}
 	isResolved := false

@@ -19,7 +19,8 @@ var (
 	unixPattern        = regexp.MustCompile(`^(?:\d{10}|\d{13})(?:[.,]\d+)?$`)
 	clockPattern       = regexp.MustCompile(`^` + clockGrammar + zoneGrammar + `$`)
 	clockDigitsPattern = regexp.MustCompile(`\d[\d:.,]*\d`)
-	normalizer         = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2212", "-", "A.M.", "AM", "P.M.", "PM", "SEPTEMBER", "SEP", "SEPT", "SEP")
+	normalizer         = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2212", "-", "A.M.", "AM", "P.M.", "PM",
+		"A. M.", "AM", "P. M.", "PM", "A.\u00a0M.", "AM", "P.\u00a0M.", "PM", "SEPTEMBER", "SEP", "SEPT", "SEP")
 )
 
 func normalize(text string) string { return normalizer.Replace(strings.ToUpper(text)) }
@@ -31,7 +32,7 @@ func IsClock(text string) bool {
 
 // IsMeridiem reports whether text is AM or PM.
 func IsMeridiem(text string) bool {
-	return len(text) <= len("A.M.") && slices.Contains([]string{"AM", "PM"}, normalize(text))
+	return len(text) <= len("A.\u00a0M.") && slices.Contains([]string{"AM", "PM"}, normalize(text))
 }
 
 // TrimClock returns the date of a timestamp that ends with a time of day, and any other text unchanged.

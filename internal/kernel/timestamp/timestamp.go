@@ -50,6 +50,9 @@ type Parser struct {
 	zones      map[string]string
 }
 
+// IsFull reports whether the cache of formats is at its limit, after which Parse fails for each text of a new format.
+func (p *Parser) IsFull() bool { return len(p.formats) >= maxFormatCount }
+
 func (p *Parser) findFormat(text string) *Format {
 	if len(text) > maxTextBytes {
 		return nil
@@ -61,7 +64,7 @@ func (p *Parser) findFormat(text string) *Format {
 		}
 	}
 	format, isCached := p.formats[string(shape)]
-	if !isCached && len(p.formats) < maxFormatCount && bytes.IndexByte(shape, '0') >= 0 {
+	if !isCached && !p.IsFull() && bytes.IndexByte(shape, '0') >= 0 {
 		if p.formats == nil {
 			p.formats, p.zones = map[string]*Format{}, map[string]string{}
 		}
