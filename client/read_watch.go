@@ -33,6 +33,8 @@ type WatchOptions struct {
 	Cursor string
 	// Each of these that is not empty must equal that of the job. DeviceName omits the owner.
 	Kernel, DeviceName, Reference string
+	// ReportsIdle also yields a batch about each second while the log is idle, so that no batch means that the feed is waiting for seats.
+	ReportsIdle bool
 }
 
 // WatchedResult is one result of the feed.
@@ -50,6 +52,7 @@ type ResultBatch struct {
 }
 
 // PrunedError reports that results after the cursor exist only in archives, or may. It is an ErrArchived.
+// If it comes with ErrInconclusive, other seats may still hold them: watch again from the same cursor.
 type PrunedError struct {
 	// ResumeCursor skips the pruned results.
 	ResumeCursor string
@@ -88,7 +91,7 @@ func (c *Client) WatchResults(ctx context.Context, identity Identity, options Wa
 
 func (c *Client) newFeedConfig(ctx context.Context, identity Identity, options WatchOptions) (config feed.Config, err error) {
 	config = feed.Config{
-		Seats: feedSeats{c, identity}, Verifier: c.verifier, Logger: c.options.Logger,
+		Seats: feedSeats{c, identity}, Verifier: c.verifier, Logger: c.options.Logger, ReportsIdle: options.ReportsIdle,
 		Filter: feed.Filter{Kernel: options.Kernel, DeviceName: options.DeviceName, Reference: options.Reference},
 	}
 	if err := identity.validate(); err != nil {

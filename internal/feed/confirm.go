@@ -34,8 +34,10 @@ type witness struct {
 	failure atomic.Pointer[streamFailure]
 	// streamHeight is that of the cursor in the open stream's last page, or 0.
 	streamHeight atomic.Uint64
-	// statement is what remains of the pages that were taken. Only the confirmer's goroutine uses it.
+	// statement is what remains of the pages that were taken. Only the confirmer's goroutine uses it, and takenAt.
 	statement
+	// takenAt is when the last page was taken.
+	takenAt time.Time
 }
 
 // getBound returns the position before which the seat has stated no further match.
@@ -130,7 +132,8 @@ func (c *confirmer) runMerge(ctx context.Context, ranges chan<- confirmedRange) 
 			confirmed.err = c.assessFailures(failures)
 		}
 		c.sharedCursor.Store(new(c.cursor))
-		if len(confirmed.locators) > 0 || confirmed.err != nil || c.cursor != sentCursor && time.Since(sendTime) >= HeartbeatInterval {
+		hasNews := c.cursor != sentCursor || c.ReportsIdle && c.isIdleSince(sendTime)
+		if len(confirmed.locators) > 0 || confirmed.err != nil || hasNews && time.Since(sendTime) >= HeartbeatInterval {
 			if confirmed.next, confirmed.skipsPruned = c.cursor, c.skipsPruned; sendUnlessCanceled(ctx, ranges, confirmed) != nil || confirmed.err != nil {
 				return
 			}
@@ -146,6 +149,17 @@ func (c *confirmer) runMerge(ctx context.Context, ranges chan<- confirmedRange) 
 			return
 		}
 	}
+}
+
+// isIdleSince reports whether ConfirmationCount seats have stated no further match after since, and no denial blocks the cursor.
+func (c *confirmer) isIdleSince(since time.Time) bool {
+	idleCount := 0
+	for seat := range c.witnesses {
+		if w := &c.witnesses[seat]; len(w.locators) == 0 && w.takenAt.After(since) && w.failure.Load() == nil {
+			idleCount++
+		}
+	}
+	return idleCount >= ConfirmationCount && c.blockedSince.IsZero()
 }
 
 // mergeStatements advances the cursor as far as the queued pages confirm, by at most MaxPageResults matches.
@@ -183,7 +197,7 @@ func (c *confirmer) advanceWitness(seat record.Owner) {
 		if len(w.locators) > 0 || remainingCount == 0 {
 			return
 		}
-		w.statement = <-w.pages
+		w.statement, w.takenAt = <-w.pages, time.Now()
 	}
 }
 

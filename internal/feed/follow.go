@@ -64,6 +64,8 @@ type Config struct {
 	Start    Position
 	// SkipsPruned starts after the pruned positions that follow Start, instead of failing. It ends with the first confirmation.
 	SkipsPruned bool
+	// ReportsIdle repeats the cursor in a batch each HeartbeatInterval, while ConfirmationCount seats state no later match.
+	ReportsIdle bool
 }
 
 // Batch holds every match from the previous batch's Next to its own.

@@ -46,6 +46,7 @@ type gateway struct {
 	// lastManifestPoll is nil before the first.
 	lastManifestPoll atomic.Pointer[manifestPoll]
 	unstoredJobs     unstoredJobs
+	feedLimiter      feedLimiter
 	// inboxes maps a device's name to its *inbox.
 	inboxes sync.Map
 }

@@ -33,6 +33,8 @@ const (
 	maxRetryAfter                    = 10 * time.Minute
 	// feedRetryInterval follows an error of the feed, such as a missing enrollment.
 	feedRetryInterval = 2 * time.Second
+	// feedStallTimeout is how long a webhook waits for a batch before it counts as blocked.
+	feedStallTimeout = 10 * time.Second
 	// maxWebhookResponseBytes is how much of a response is read, so that its connection can be used again.
 	maxWebhookResponseBytes = 64 << 10
 )
@@ -46,21 +48,24 @@ type cursorFile struct {
 // webhook delivers the feed of results in order, and skips none: it repeats a request until it gets a status of 2xx.
 type webhook struct {
 	*gateway
-	settings   *config.Webhook
-	log        *slog.Logger
-	warnings   rate.Sometimes
-	httpClient *http.Client
-	cursorPath string
+	settings                *config.Webhook
+	log                     *slog.Logger
+	warnings, stallWarnings rate.Sometimes
+	httpClient              *http.Client
+	cursorPath              string
 	// cursor follows the last delivered result, and storedCursor is what the file has had since storedAt.
 	cursor, storedCursor string
 	storedAt             time.Time
+	// lease is that of the last feed.
+	lease *feedLease
 }
 
 func (g *gateway) runWebhook(ctx context.Context, settings *config.Webhook) error {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: settings.RootCAs}, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
 	w := &webhook{
-		gateway: g, settings: settings, log: g.logger.With("webhook", settings.Name), warnings: rate.Sometimes{Interval: warningInterval},
+		gateway: g, settings: settings, log: g.logger.With("webhook", settings.Name),
+		warnings: rate.Sometimes{Interval: warningInterval}, stallWarnings: rate.Sometimes{Interval: warningInterval},
 		// A redirection would turn the POST into a GET, whose success would lose the event.
 		httpClient: &http.Client{Transport: transport, Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		cursorPath: g.fileSystem.PathJoin(g.config.DataDirectory, "webhooks", settings.Name+".json"),
@@ -75,12 +80,13 @@ func (g *gateway) runWebhook(ctx context.Context, settings *config.Webhook) erro
 	defer w.storeCursor()
 	for w.setBlocked(false); ctx.Err() == nil; {
 		err := w.followFeed(ctx, reader)
-		if pruned, isPruned := errors.AsType[*client.PrunedError](err); isPruned {
+		// After an inconclusive denial, the seats that have not answered may still hold the results.
+		if pruned, isPruned := errors.AsType[*client.PrunedError](err); isPruned && !errors.Is(err, client.ErrInconclusive) {
 			w.log.Error("the seats have pruned undelivered results; export them from an archive", "cursor", w.cursor, "resume_cursor", pruned.ResumeCursor)
 			w.deliverEvents(ctx, []cloudEvent{newGapEvent(g.client.GetManifest(), w.cursor, pruned.ResumeCursor)})
 		} else if errors.Is(err, client.ErrInvalidWatch) {
 			return fmt.Errorf("webhook %s: %w", settings.Name, err)
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil && !errors.Is(err, errLeaseReleased) {
 			w.reportFailure("cannot read the feed", err)
 			precisetimer.SleepUnlessCanceled(ctx, feedRetryInterval)
 		}
@@ -129,9 +135,19 @@ func (w *webhook) reportFailure(message string, err error) {
 
 // followFeed returns the error that ends the feed.
 func (w *webhook) followFeed(ctx context.Context, reader client.Identity) error {
-	options := client.WatchOptions{Cursor: w.cursor, Kernel: w.settings.Kernel, DeviceName: w.settings.DeviceName, Reference: w.settings.Reference}
-	for batch, err := range w.client.WatchResults(ctx, reader, options) {
-		if err != nil {
+	stallTimer := time.AfterFunc(feedStallTimeout, func() {
+		w.setBlocked(true)
+		w.stallWarnings.Do(func() { w.log.Warn("the seats have not confirmed the feed", "timeout", feedStallTimeout) })
+	})
+	defer stallTimer.Stop()
+	var err error
+	if w.lease, err = w.feedLimiter.acquireLease(ctx, reader.Principal); err != nil {
+		return err
+	}
+	defer w.lease.release()
+	options := client.WatchOptions{Cursor: w.cursor, Kernel: w.settings.Kernel, DeviceName: w.settings.DeviceName, Reference: w.settings.Reference, ReportsIdle: true}
+	for batch, err := range w.client.WatchResults(w.lease.ctx, reader, options) {
+		if stallTimer.Stop(); err != nil {
 			return err
 		}
 		for results := range slices.Chunk(batch.Results, int(w.settings.BatchSize)) {
@@ -147,6 +163,8 @@ func (w *webhook) followFeed(ctx context.Context, reader client.Identity) error 
 		}
 		w.setBlocked(false)
 		w.advanceCursor(batch.Cursor)
+		w.lease.releaseIfContended()
+		stallTimer.Reset(feedStallTimeout)
 	}
 	return ctx.Err()
 }
@@ -159,8 +177,10 @@ func (w *webhook) deliverEvents(ctx context.Context, events []cloudEvent) bool {
 			w.metrics.webhookEvents.WithLabelValues(w.settings.Name).Add(float64(len(events)))
 			w.setBlocked(false)
 			w.advanceCursor(events[len(events)-1].Cursor)
+			w.lease.releaseIfContended()
 			return true
 		}
+		w.lease.release() // The endpoint may stay down.
 		w.reportFailure("cannot deliver "+events[0].ID, err)
 		precisetimer.SleepUnlessCanceled(ctx, max(delay, min(retryAfter, maxRetryAfter)))
 	}

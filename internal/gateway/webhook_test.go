@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -177,4 +178,41 @@ func TestBadConfigurationsNameTheirKeys(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+// A seat allows a reader 32 streams, and each feed needs more than one of some seat.
+func TestAllWebhooksOfOneReaderDeliver(t *testing.T) {
+	const webhookCount = 40
+	f := newFixture(t)
+	device := f.addDevice()
+	var paths sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { paths.Store(request.URL.Path, true) }))
+	t.Cleanup(server.Close)
+	for index := range webhookCount {
+		f.editConfig("", fmt.Sprintf("[[webhooks]]\nname = 'hook%d'\nurl = '%s/%[1]d'\nreader_directory = 'devices/%[3]s'\n", index, server.URL, device.name))
+	}
+	f.startInProcess()
+	for range 2 {
+		paths.Clear()
+		f.runJob(device, "", newInput(smallRowCount))
+		f.waitUntil(func() error {
+			for index := range webhookCount {
+				if _, isDelivered := paths.Load(fmt.Sprint("/", index)); !isDelivered {
+					return fmt.Errorf("webhook %d has delivered nothing", index)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+func TestWebhookIsBlockedWhileNoSeatIsReachable(t *testing.T) {
+	f := newFixture(t)
+	r := newReceiver(f, f.addDevice(), "")
+	f.startInProcess()
+	r.requireNextEvent(r.runNewJob())
+	f.uplink.setFilter(isAnyAddress)
+	f.waitForMetric(`webhook_blocked{webhook="customs"} 1`)
+	f.uplink.setFilter(nil)
+	f.waitForMetric(`webhook_blocked{webhook="customs"} 0`)
 }
