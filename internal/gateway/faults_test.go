@@ -289,3 +289,51 @@ func TestSecondGatewayCannotUseTheDataDirectory(t *testing.T) {
 	_, err := f.tryCommand("", "gateway", "run", "--config", f.configPath, "--listen-address", reserveAddress(t))
 	require.ErrorContains(t, err, "another gateway uses "+filepath.Join(f.directory, "data"))
 }
+
+// The retries arrive in reverse order, so the last ack before the restarts is not the device's highest.
+func TestRestartedJobsRunOnceAcrossAnotherCrash(t *testing.T) {
+	f := newFixture(t)
+	device, memory := f.addDevice(), vfs.NewCrashableMem()
+	inputs := map[string][]byte{"a": newInput(largeRowCount), "b": newInput(largeRowCount)}
+	waitForLoggedJob := func(sequence int) {
+		f.waitUntil(func() error {
+			_, err := f.tryCommand("", "job", "get", "--manifest", cluster.GetManifestPath(), "--device", cluster.GetCredentialDirectory(record.RoleReader), fmt.Sprint("owner0/", device.name, "/", sequence))
+			return err
+		})
+	}
+	f.disk = &limitedDisk{FS: memory}
+	stop := f.startInProcess()
+	f.runJob(device, "", newInput(smallRowCount))
+	f.uplink.setFilter(isWorkerAddress)
+	for index, key := range []string{"a", "b"} {
+		var request sync.WaitGroup
+		request.Go(func() { _, _ = f.tryRequest(device, "/v1/jobs?wait=3m&key="+key, bytes.NewReader(inputs[key])) })
+		waitForLoggedJob(2 + index)
+		memory = memory.CrashClone(vfs.CrashCloneCfg{})
+		stop()
+		request.Wait()
+		f.disk = &limitedDisk{FS: memory}
+		stop = f.startInProcess()
+	}
+	require.Equal(t, []record.Status{record.StatusCertified, record.StatusInputUnavailable, record.StatusInputUnavailable}, f.listOutcomes(device))
+
+	f.uplink.setFilter(isAnyAddress)
+	f.queueJob(device, "b", inputs["b"])
+	f.queueJob(device, "a", inputs["a"])
+	f.uplink.setFilter(isWorkerAddress)
+	waitForLoggedJob(4)
+	memory = memory.CrashClone(vfs.CrashCloneCfg{})
+	f.uplink.setFilter(nil)
+	expected := map[string]*record.Request{}
+	for key, input := range inputs {
+		expected[key] = f.collectJob(device, key, input)
+	}
+	stop()
+
+	f.disk = &limitedDisk{FS: memory}
+	f.startInProcess()
+	for key, input := range inputs {
+		require.Equal(t, expected[key].JobID, f.collectJob(device, key, input).JobID)
+	}
+	f.requireRunCount(device, 1+len(inputs))
+}

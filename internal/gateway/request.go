@@ -170,17 +170,28 @@ func (g *gateway) acceptJob(ctx context.Context, device *Device, request *jobReq
 	if job.Kernel == device.Kernel {
 		job.Parameters = cmp.Or(job.Parameters, device.Parameters)
 	}
-	kernel, err := g.selectKernel(ctx, job, request, inputBytes)
-	if err != nil {
-		return nil, newRequestError("%w", err)
+	// The manifest and the device's defaults may have changed since a known job was accepted, so only its fingerprint judges a retry.
+	kernel, refusal := g.selectKernel(ctx, job, request, inputBytes)
+	if refusal != nil {
+		refusal = newRequestError("%w", refusal)
+	} else if request.formBoundary == "" {
+		refusal = outbox.ValidateInputSize(inputBytes, int64(kernel.MaxInputBytes))
+	}
+	// A derived key is unknown until the input has been read.
+	if request.key == "" && refusal != nil || request.key != "" && !request.hasRandomKey && g.outbox.HasKey(device.Name, request.key) {
+		kernel = newUnrestrictedKernel(job.Kernel)
+	} else if refusal != nil {
+		return nil, refusal
 	}
 	input, err := g.readInput(request, kernel, source, inputBytes)
-	if err != nil {
+	if errors.Is(err, outbox.ErrInputTooLarge) {
+		return nil, cmp.Or(refusal, err)
+	} else if err != nil {
 		return nil, err
 	}
 	submission := outbox.Submission{
 		Device: device.Name, Key: request.key, Fingerprint: request.computeFingerprint(input.Digest), Job: job, Parts: request.parts,
-		IsOrdered: request.origin != "", MayExceedDeviceLimit: request.mayExceedDeviceLimit,
+		IsOrdered: request.origin != "", MayExceedDeviceLimit: request.mayExceedDeviceLimit, Refusal: refusal,
 	}
 	if request.inputDigest = input.Digest; job.CaptureTime.IsZero() {
 		submission.Job.CaptureTime = time.Now()
@@ -211,7 +222,12 @@ func (g *gateway) selectKernel(ctx context.Context, job client.Job, request *job
 	if selected, needsAmendment, err := checkJob(); !needsAmendment || isConfirmed {
 		return selected, err
 	}
-	return &manifest.Kernel{Name: job.Kernel, MaxInputBytes: kernel.MaxInputBytes, MaxNamedInputs: record.MaxNamedInputs}, nil
+	return newUnrestrictedKernel(job.Kernel), nil
+}
+
+// newUnrestrictedKernel returns a kernel with the limits that no manifest exceeds.
+func newUnrestrictedKernel(name string) *manifest.Kernel {
+	return &manifest.Kernel{Name: name, MaxInputBytes: kernel.MaxInputBytes, MaxNamedInputs: record.MaxNamedInputs}
 }
 
 // readInput sets the parts of a request with a form.

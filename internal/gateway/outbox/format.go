@@ -87,7 +87,7 @@ type entry struct {
 	inputIndex  uint64
 	inlineInput []byte
 
-	// minSequence is 0 unless the SDK may have signed the job. No request of this run has a lower sequence.
+	// minSequence is 0 unless the SDK may have signed the job. No request of this run has a lower sequence, and each failed ID has.
 	minSequence uint64
 	// restartCount counts the earlier job IDs that ended with input_unavailable.
 	restartCount uint8

@@ -39,11 +39,19 @@ func (r sourceReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// ValidateInputSize returns an ErrInputTooLarge if inputBytes exceeds maxBytes.
+func ValidateInputSize(inputBytes, maxBytes int64) error {
+	if inputBytes > maxBytes {
+		return fmt.Errorf("%w: it has %d bytes, and the kernel's limit is %d", ErrInputTooLarge, inputBytes, maxBytes)
+	}
+	return nil
+}
+
 // ReadInput reads source, which has expectedBytes, or an unknown length if that is negative. It uses a file while the
 // memory is full, so slow senders delay no other. The errors include ErrInputTooLarge, ErrIncompleteInput and ErrDiskFull.
 func (o *Outbox) ReadInput(source io.Reader, expectedBytes, maxBytes int64) (*Input, error) {
-	if expectedBytes > maxBytes {
-		return nil, fmt.Errorf("%w: it has %d bytes, and the kernel's limit is %d", ErrInputTooLarge, expectedBytes, maxBytes)
+	if err := ValidateInputSize(expectedBytes, maxBytes); err != nil {
+		return nil, err
 	}
 	source = io.LimitReader(sourceReader{source}, maxBytes+1)
 	input := &Input{outbox: o}

@@ -51,6 +51,11 @@ type Job struct {
 	mutex sync.Mutex
 	// The rest is guarded by mutex. entry has no inlineInput.
 	entry entry
+	// isUnsigned is true while a restarted job is known to have no request at or above entry.minSequence.
+	isUnsigned bool
+	// wasRestartedEarlier is true if an earlier process restarted the job. That of adaefac2 may have stored a minSequence
+	// at or below the failed ID, so a further request can follow the failure that this process finds.
+	wasRestartedEarlier bool
 	// input is nil if only the store has it. It holds receiveBytes of Outbox.receiveMemory or sendBytes of Outbox.sendMemory.
 	input                   []byte
 	receiveBytes, sendBytes int64
@@ -258,9 +263,13 @@ func (j *Job) readStoredInput() (input []byte, err error) {
 	return input, err
 }
 
+// getMinSequence returns 0 unless the SDK may have signed the job since its last failed ID.
 func (j *Job) getMinSequence() uint64 {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
+	if j.isUnsigned {
+		return 0
+	}
 	return j.entry.minSequence
 }
 
@@ -269,12 +278,15 @@ func (j *Job) setMinSequence(sequence uint64) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	previous := j.entry.minSequence
-	j.entry.minSequence = sequence
-	err := j.writeEntry()
-	if err != nil {
-		j.entry.minSequence = previous
+	if j.entry.minSequence = sequence; j.isUnsigned {
+		j.entry.minSequence = max(sequence, previous) // The dispatcher's estimate may not exceed the failed ID.
 	}
-	return err
+	if err := j.writeEntry(); err != nil {
+		j.entry.minSequence = previous
+		return err
+	}
+	j.isUnsigned = false
+	return nil
 }
 
 // lowerMinSequence durably permits sequence for a loaded job.
@@ -297,7 +309,7 @@ func (j *Job) handleEnd(outcome *client.Result, err error) {
 	if errors.Is(err, client.ErrClosed) || o.ctx.Err() != nil {
 		return
 	}
-	if errors.Is(err, client.ErrUnauthorized) || err == nil && j.prepareRestart(outcome.Status) {
+	if errors.Is(err, client.ErrUnauthorized) || err == nil && j.prepareRestart(outcome) {
 		j.unloadInput()
 		d.requeueJob(j)
 		return
@@ -318,13 +330,14 @@ func (j *Job) handleEnd(outcome *client.Result, err error) {
 }
 
 // prepareRestart reports whether the job gets a new ID. That is so only if it has not run, as after a crash during its upload.
-func (j *Job) prepareRestart(status record.Status) bool {
+func (j *Job) prepareRestart(outcome *client.Result) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if status != record.StatusInputUnavailable || j.entry.restartCount >= maxRestartCount {
+	if outcome.Status != record.StatusInputUnavailable || j.entry.restartCount >= maxRestartCount {
 		return false
 	}
-	j.entry.minSequence, j.entry.restartCount = 0, j.entry.restartCount+1
+	j.entry.minSequence, j.entry.restartCount = outcome.JobID.Sequence+1, j.entry.restartCount+1
+	j.isUnsigned = !j.wasRestartedEarlier
 	j.device.outbox.counters.restartedCount.Add(1)
 	return true
 }

@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - Before the SDK gets a job, the store has synced its key and the lowest sequence that it may get. Such a job is
-//     afterwards only resubmitted under explicit IDs, from that sequence upward, so it cannot run twice.
+//     afterwards only resubmitted under explicit IDs, from that sequence upward, so it cannot run twice. A restart
+//     moves that sequence above the failed ID.
 //   - A caller may acknowledge a job once it has a Result, or Job.Store has returned. An entry gets its input only
 //     through Job.Store, so a job that ends while its device waits costs two small syncs.
 //   - A job that lost its input in a crash was never acknowledged, or its source has kept that. It is dormant until its
@@ -126,6 +127,7 @@ func (o *Outbox) restoreJobs() error {
 	err = o.store.scanEntries(func(index uint64, stored *entry) {
 		stored.inlineInput = nil
 		job := o.getDevice(stored.device).addJob(index, *stored)
+		job.wasRestartedEarlier = stored.restartCount > 0
 		if job.isDormant = !stored.hasInput; stored.hasInput {
 			job.isStored = true
 			job.device.openJob(job)
@@ -187,6 +189,8 @@ type Submission struct {
 	// MayExceedDeviceLimit is for a source that cannot hold back one device's jobs alone. The jobs beyond that limit have their
 	// own limit of Options.MaxOpenJobs, and leave the others a further Options.MinFreeBytes.
 	MayExceedDeviceLimit bool
+	// Refusal, if not nil, is the error of Accept unless the submission repeats a known job.
+	Refusal error
 }
 
 // Accept returns the job of the submission's key, which it starts unless that key has one. It takes over input. Unless
@@ -225,6 +229,9 @@ func (d *device) findOrOpenJob(submission Submission, input *Input) (_ *Job, isO
 		o.counters.duplicateCount.Add(1)
 		return job, false, nil
 	}
+	if job == nil && submission.Refusal != nil {
+		return nil, false, submission.Refusal
+	}
 	// Concurrent checks must count this input too.
 	o.unwrittenBytes.Add(int64(len(input.data)))
 	if err = d.checkCapacity(submission.MayExceedDeviceLimit); err == nil && needsAlias {
@@ -256,6 +263,15 @@ func (o *Outbox) Find(deviceName, key string) (*Job, error) {
 		return nil, ErrNotFound
 	}
 	return job, err
+}
+
+// HasKey reports whether key has a result, or an open or dormant job.
+func (o *Outbox) HasKey(deviceName, key string) bool {
+	d := o.getDevice(deviceName)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, err := d.findJob(key)
+	return !errors.Is(err, ErrNotFound) // Accept reports any other error.
 }
 
 func (o *Outbox) expirePeriodically() {
