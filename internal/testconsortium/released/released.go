@@ -30,6 +30,8 @@ var (
 	thirdArchive []byte
 	//go:embed adaefac2.tar.zst
 	fourthArchive []byte
+	//go:embed adaefac2-gateway.tar.zst
+	gatewayArchive []byte
 )
 
 // Release names a release that has amendments.
@@ -57,6 +59,12 @@ const (
 // Extract writes the consortium of f4794be into a temporary directory, and moves its nodes to free ports.
 func Extract(tb testing.TB) *localcluster.Layout {
 	layout := extractLayout(tb, firstArchive, ".")
+	return replaceAddresses(tb, layout, layout.Nodes)
+}
+
+// ExtractGateway is Extract for a consortium of adaefac2 with a gateway's files, which scripts/write-released-gateway made.
+func ExtractGateway(tb testing.TB) *localcluster.Layout {
+	layout := extractLayout(tb, gatewayArchive, ".")
 	return replaceAddresses(tb, layout, layout.Nodes)
 }
 
