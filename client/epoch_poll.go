@@ -119,22 +119,27 @@ func (c *Client) refreshEpoch() {
 	}
 }
 
-// confirmEpoch precedes the use of a seat's answer. Its error is that of ctx.
+// confirmEpoch precedes the use of a seat's answer, which must have arrived. Its error is that of ctx.
 func (c *Client) confirmEpoch(ctx context.Context) error {
+	hasWaited, err := c.waitForEpochPoll(ctx)
+	if hasWaited && err == nil {
+		c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
+	}
+	return err
+}
+
+// waitForEpochPoll returns at once while the epoch is confirmed. It confirms nothing, since a proof may still precede the answer.
+func (c *Client) waitForEpochPoll(ctx context.Context) (hasWaited bool, _ error) {
 	c.refreshEpoch()
 	if c.getTime() < time.Duration(c.epochValidUntil.Load()) {
-		return nil
+		return false, nil
 	}
 	// An older poll may have failed only because the link was down.
-	if !c.startEpochPoll(epochPollTimeout).waitUntilDone(ctx) {
-		return ctx.Err()
-	}
 	// A proof that the poll has received, but not yet adopted, may retire the keys of the answer.
-	if !c.waitForEpochDownload(ctx) {
-		return ctx.Err()
+	if !c.startEpochPoll(epochPollTimeout).waitUntilDone(ctx) || !c.waitForEpochDownload(ctx) {
+		return true, ctx.Err()
 	}
-	c.epochValidUntil.Store(int64(c.getTime() + maxEpochAge))
-	return nil
+	return true, nil
 }
 
 var errUnprovenEpoch = errors.New("the seats do not prove the epoch that a relay has named")

@@ -56,6 +56,22 @@ func TestFreshReaderOnASlowLinkGetsAnOldJobAfterManyAmendments(t *testing.T) {
 	})
 }
 
+// On this link the first proof arrives after the poll's wait, but before the job. It may retire the keys that have signed the job.
+func TestFreshReaderOnASlowLinkAdoptsTheProofsThatPrecedeItsAnswer(t *testing.T) {
+	for range 10 {
+		t.Run("", func(t *testing.T) {
+			runWithDeadline(t, func(t *testing.T, f *fixture) {
+				id, reader := f.runJob(f.newDevice(f.client, 0, "camera"), f.newJob()).JobID, f.enroll(0, record.RoleReader, "analyst")
+				process := f.newClientAfterManyAmendments(8_000)
+				defer process.Close()
+				_, err := process.GetJob(f.newContext(5*time.Minute), reader, id, client.ReadOptions{})
+				require.NoError(t, err)
+				require.EqualValues(t, amendmentCount, process.GetManifest().Epoch)
+			})
+		})
+	}
+}
+
 func TestFirstRequestWaitsForTheDownloadOfManyAmendments(t *testing.T) {
 	runWithDeadline(t, func(t *testing.T, f *fixture) {
 		process := f.newClientAfterManyAmendments(16_000)

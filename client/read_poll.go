@@ -134,7 +134,7 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 // waitForFirstSeat returns once ctx ends or the other seats are due. Their copies of a long response would share its link.
 func (p *poll[T]) waitForFirstSeat(ctx context.Context, c *Client, receivedBytes int64) {
 	// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
-	if c.confirmEpoch(ctx) != nil {
+	if _, err := c.waitForEpochPoll(ctx); err != nil {
 		return
 	}
 	delay := c.getSeatTimeout() + p.extraHedgeDelay

@@ -17,3 +17,6 @@ Found by a model that wrote none of the code.
 **Test.** `TestLargeOutputIsReadOnASlowLink`. `TestLargeOutputIsFoundOnASlowLink` is expected to fail.
 
 **Cost.** If the owner's seat is silent, a new client asks the others one poll later. One that stops in mid-response adds up to 2 s, and one that trickles up to 12 s.
+
+**A fault of the first fix.** It confirmed the epoch before the first seat's answer had arrived. On a slow link no proof had arrived by then, so the reader used that answer without the proofs that preceded it, as in [N33-1](n33-1-reader-ignores-received-proof.md).
+The expected failure of N35-2 showed it, by succeeding in 22 of 40 runs, each time in an outdated epoch. The wait for the first seat now confirms nothing. `TestFreshReaderOnASlowLinkAdoptsTheProofsThatPrecedeItsAnswer` covers that.
