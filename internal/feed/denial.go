@@ -101,8 +101,8 @@ func (c *confirmer) assessFailures(failures []*streamFailure) error {
 		c.blockedSince = time.Now()
 	}
 	hasTimedOut := time.Since(c.blockedSince) >= denialTimeout
-	if !hasTimedOut {
-		denial = c.findDenial(failures, record.Quorum)
+	if conclusive := c.findDenial(failures, record.Quorum); !hasTimedOut || conclusive != nil && !c.skipsPruned {
+		denial = conclusive
 	}
 	switch {
 	case denial != nil && denial.Code == connect.CodeOutOfRange && c.skipsPruned:

@@ -9,3 +9,6 @@ Found by a model that wrote none of the code.
 - **Fix.** An inconclusive denial is an error of the feed like any other: the webhook keeps its cursor, sets `webhook_blocked`, and tries again.
 - **Test.** `TestWebhookWaitsAfterAnInconclusiveDenial`.
 - **Cost.** While three or four seats have pruned the cursor and fewer than three others serve it, the webhook delivers no later result either.
+
+**The same mistake in the feed,** found by reading. After its timeout, a denial by five seats took its cursor from the three that had pruned most, and counted as conclusive. A webhook could so skip results that four seats held.
+It now takes the fifth highest. `TestConclusiveDenialSkipsOnlyWhatFiveSeatsHavePruned` shows it.
