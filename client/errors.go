@@ -33,6 +33,8 @@ var (
 
 	// errMayHaveRun ends a job whose archived ID holds either its request or another one.
 	errMayHaveRun = fmt.Errorf("%w whether this job ran: its ID belongs to it or to another job, and that %w; check that job's input SHA-256 in an archive before a retry", ErrInconclusive, ErrArchived)
+	// errOutcomeArchived ends a Resubmit whose own request has run. Its ErrInconclusive tells it from an ID that was archived before the call.
+	errOutcomeArchived = fmt.Errorf("%w this job's outcome: its request is in the log, and the %w", ErrInconclusive, ErrArchived)
 	// errSearchLimit ends a job whose ID another job has taken, and that may have run under a later one.
 	errSearchLimit = fmt.Errorf("%w whether this job ran from a copy of its directory: the device has logged over %d jobs since it was queued; look for its input SHA-256 among them before a retry", ErrInconclusive, maxSearchedJobs)
 	// errVoid ends a job whose request can no longer enter the log, and that cannot run under another ID.

@@ -145,8 +145,11 @@ func (d *Device) rebaseOutbox(stored *outbox, cause *rebaseCause, newest head, h
 	case entry.uncertainty != nil, d.directory != nil && stored.head != newest:
 		// Another process has moved the head beyond the search, or has ended the job.
 	case cause.proof == nil && cause.isArchived && entry.isLogged:
+		if d.directory == nil && entry.pinned {
+			return errOutcomeArchived, nil
+		}
 		return ErrArchived, nil
-	case d.directory == nil && !entry.pinned && cause.mayHaveRun(stored.head, heads):
+	case d.directory == nil && cause.mayHaveRun(stored.head, heads):
 		return errMayHaveRun, nil // Its successors may be in the log too, so they keep their IDs until the seats answer them.
 	case cause.proof == nil && !cause.isArchived && stored.head.sequence+1 >= sequence:
 		return nil, fmt.Errorf("the seats expect sequence %d, but sequence %d is proven", newest.sequence+1, stored.head.sequence)

@@ -18,6 +18,7 @@ import (
 // If id is used by a job with the same kernel, parameters, input and reference, the handle is that
 // job's; if by other content, the error is a *ConflictError. If id is the device's next unused ID,
 // job gets it. A later id gives a *GapError. Other errors are those of Submit and Client.GetJob.
+// Without a directory, ErrArchived comes with ErrInconclusive if the request of this call has run, or may have.
 // A handle that comes with a *RefusedError ends in one of the same ways.
 func (d *Device) Resubmit(ctx context.Context, id record.JobID, job Job) (*Handle, error) {
 	c := d.shard.client

@@ -277,3 +277,38 @@ func (f *fixture) newCameraWithOutage() (_ *client.Device, isDown *atomic.Bool) 
 		return outageSocket{socket, isDown.Load}, err
 	})), cameraPrincipal.Owner, cameraPrincipal.Name), isDown
 }
+
+// A gateway resubmits a device's first job, and gives it another ID only if the first was archived before the call.
+func TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne(t *testing.T) {
+	for name, laterJobCount := range map[string]int{"at the head": 0, "below the head": 1} {
+		t.Run(name, func(t *testing.T) {
+			runOnBothPaths(t, func(t *testing.T, f *fixture) {
+				device, isDown := f.newCameraWithOutage()
+				f.Log.SetStalled(true)
+				job, ctx, resubmitError := f.newJob(), f.newContext(2*time.Minute), make(chan error, 1)
+				go func() {
+					_, err := device.Resubmit(ctx, newCameraJobID(1), job)
+					resubmitError <- err
+				}()
+				time.Sleep(100 * time.Millisecond)
+				isDown.Store(true)
+				f.Log.SetStalled(false)
+				time.Sleep(40 * time.Second)
+				f.requireCameraHead(1)
+				for range laterJobCount {
+					f.runJob(f.newCamera(), f.newJob())
+				}
+				f.Log.Prune()
+				isDown.Store(false)
+				err := <-resubmitError
+				require.ErrorIs(t, err, client.ErrArchived)
+				require.ErrorIs(t, err, client.ErrInconclusive)
+				for _, other := range []*client.Device{device, f.newCamera()} {
+					_, err = other.Resubmit(ctx, newCameraJobID(1), f.newJob())
+					require.ErrorIs(t, err, client.ErrArchived)
+					require.NotErrorIs(t, err, client.ErrInconclusive)
+				}
+			})
+		})
+	}
+}

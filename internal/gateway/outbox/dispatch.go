@@ -306,7 +306,7 @@ func (d *device) resubmitJob(job *Job) error {
 			d.recordAnswer(job, sequence)
 			o.goroutines.Go(func() { job.handleEnd(handle.Collect(o.ctx)) })
 			return nil
-		case sequence == firstSequence && (isUsed || isNew && errors.Is(err, client.ErrArchived)):
+		case sequence == firstSequence && (isUsed || isNew && errors.Is(err, client.ErrArchived) && !errors.Is(err, client.ErrInconclusive)):
 			d.hasForeignJobs = true
 			d.setNextSequence(0)
 			return job.setMinSequence(0)

@@ -1,0 +1,17 @@
+# TF3: a gateway ran a device's first key twice after a lost ack and a prune
+
+State: fixed
+
+Found by a model that wrote none of the code.
+
+**How it showed.** The gateway's link failed just after a device's first request had left, and the seats certified and pruned it. The key was certified again as sequence 2.
+
+**Cause.** The gateway sends a new device's first job with `Resubmit`, and takes "archived" for another writer's job. The SDK gave the same error for the call's own request, and [TB4](tb4-archived-request-renumbered.md)'s fix excluded `Resubmit`.
+
+**Fix.** Without a directory, `Resubmit` adds `ErrInconclusive` if the head's digest is that of its request, or if the seats may have pruned since it sent the request. The gateway then fails the job as "may have run".
+
+**Not covered.** By reading, the SDK keeps sending the first request of a device that was not enrolled yet, after `Resubmit` has returned. If that request loses its ack and is pruned, the gateway's next call cannot tell it from another writer's. This was not reproduced.
+
+**Test.** `TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne`. It covers the SDK. The gateway's condition was checked only with the tester's script.
+
+**Cost.** As for TB4, a first job that never ran can end as "may have run", if another writer used the device and the seats pruned while it waited for an answer.
