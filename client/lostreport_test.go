@@ -118,3 +118,21 @@ func TestReportOfALaterEpochIsVerifiedWithTheDirectorysProofs(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestUnwritableReportDoesNotInterruptAnUpload(t *testing.T) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
+		directory, link := f.createDirectory(), f.newLink(congestedMbitPerSecond, 0)
+		f.runProcess(directory)
+		sender, err := link.newClient(client.Options{}).OpenDevice(t.Context(), directory)
+		require.NoError(t, err)
+		upload := f.startJob(sender, f.newJobOfSize(largeInputBytes)) // It takes 12 s.
+		time.Sleep(100 * time.Millisecond)
+		device, dialCount := f.openCountingProcess(directory)
+		waiting := f.startJob(device, f.newJob())
+		require.NoError(t, os.RemoveAll(getReportPath(directory, waiting.handle)))
+		require.NoError(t, os.Mkdir(getReportPath(directory, waiting.handle), 0o700))
+		time.Sleep(6 * time.Second)
+		require.Zero(t, dialCount.Load(), "the waiting process has taken the sender role")
+		f.finishLoad([]*trackedJob{upload, waiting})
+	})
+}

@@ -95,7 +95,7 @@ func (o *outboxDirectory) restoreReport(localID uint64, report *jobReport) bool 
 }
 
 // restoreReports makes the sender repair the reports of the other processes' jobs in stored, which have no other source of
-// events. If it cannot, as on a full disk, it offers them its role. The caller holds outboxLock.
+// events. If it cannot, as on a full disk, it offers them its role once no upload advances. The caller holds outboxLock.
 func (d *Device) restoreReports(stored *outbox) {
 	o, reports := d.directory, map[uint64]jobReport{}
 	var finishedEarlier []outboxEntry
@@ -134,7 +134,9 @@ func (h *Handle) publishEvent(event Event) {
 		d.ackedDigests = append(d.ackedDigests, h.digest)
 		d.progressAt = max(d.progressAt, d.shard.now+h.computeCost())
 	case EventUpload, EventOutcome:
-		d.progressAt = max(d.progressAt, d.shard.now)
+		if d.progressAt = max(d.progressAt, d.shard.now); event.UploadedBytes < event.InputBytes {
+			d.partialUploadAt = d.shard.now
+		}
 	case EventError:
 		if h.isDone() && !h.report.isFinal() && d.transmissions[h.localID] == h {
 			delete(d.transmissions, h.localID) // The job starts again if it stays in the outbox.

@@ -34,6 +34,8 @@ type sharedJobs struct {
 	transmissions map[uint64]*Handle
 	// progressAt is the last sign that the transmissions advance, or the end of a run that they wait for.
 	progressAt time.Duration
+	// partialUploadAt is when a transmission last uploaded a part of its input, or this process last lacked the sender role.
+	partialUploadAt time.Duration
 	// syncError keeps new entries of the state from being sent.
 	syncError error
 	isPolling bool
@@ -217,9 +219,11 @@ func (d *Device) updateSender(endsPolling bool) (isSender, hasOpenJobs bool) {
 		d.isPolling = hasOpenJobs
 	}
 	if !o.role.isHeld {
-		d.progressAt = s.now
+		d.progressAt, d.partialUploadAt = s.now, s.now
 	} else {
-		o.role.isStalled = isOffline || o.role.hasUnwrittenReport || s.now-max(d.progressAt, s.heardAt) > maxSenderStall+stallRoundTrips*s.client.roundTrip.get()
+		maxStall := maxSenderStall + stallRoundTrips*s.client.roundTrip.get()
+		isUploading := s.now-d.partialUploadAt <= maxStall // Another sender could lose that progress.
+		o.role.isStalled = isOffline || o.role.hasUnwrittenReport && !isUploading || s.now-max(d.progressAt, s.heardAt) > maxStall
 	}
 	s.unlock()
 	if !hasOpenJobs {

@@ -10,7 +10,7 @@ former sender that continued after SIGSTOP, or deleted by a process with an outd
 **Fix.** No guard on the writers can cover a stop between the check and the write, or a full disk. So the sender repairs any loss:
 
 - Every 250 ms it compares the reports of the other processes' jobs with what it knows, and writes those that differ. If an earlier sender had finished the job, it sends the request again.
-- If that write fails, it counts as stalled and stops its heartbeat. A waiting process takes the role, and gets its own outcomes in memory.
+- If that write fails, it counts as stalled and stops its heartbeat, unless an upload advances ([TF1](tf1-full-disk-restarts-uploads.md)). A waiting process takes the role, and gets its own outcomes in memory.
 - A report is not removed while another process holds its job's claim.
 - A report from a later epoch was as good as lost for a process without a network. That now reads the directory's `epochs.json`.
 
