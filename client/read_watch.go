@@ -115,7 +115,10 @@ func (c *Client) newFeedConfig(ctx context.Context, identity Identity, options W
 	return config, err
 }
 
-// findLogEnd returns a position that an honest seat had reached when the first seats answered. It waits for
+// maxStatusDelay exceeds the time of a status call over a new connection on the slowest link: three round trips of 2 s, and seven handshakes at 128 kbit/s.
+const maxStatusDelay = 10 * time.Second
+
+// findLogEnd returns a position that an honest seat had reached when the seats that were reachable first answered. It waits for
 // feed.ConfirmationCount seats. Their third highest height is one that two liars cannot raise, nor lower if five answer.
 func (c *Client) findLogEnd(ctx context.Context) (feed.Position, error) {
 	question := poll[uint64]{seats: c.listSeats(0), isFinal: func(uint64) bool { return true }}
@@ -128,20 +131,32 @@ func (c *Client) findLogEnd(ctx context.Context) (feed.Position, error) {
 	})
 	defer warning.Stop()
 	var firstAnswerTime time.Time
-	var firstHeights []uint64 // A later answer may cover results that have followed the call.
+	var firstHeights []uint64 // The answer that follows an outage may cover results that ended during it.
+	var lateSeats seatSet
 	replies, err := question.run(ctx, c, func(replies []reply[uint64]) time.Duration {
 		heights := listValues(replies)
 		if len(firstHeights) == 0 {
 			firstAnswerTime = time.Now()
 		}
-		if time.Since(firstAnswerTime) <= minorityGrace {
-			firstHeights = heights
+		switch elapsed := time.Since(firstAnswerTime); {
+		case elapsed <= minorityGrace:
+			firstHeights, lateSeats = heights, 0
+		case elapsed <= maxStatusDelay:
+			firstHeights = listValues(slices.DeleteFunc(slices.Clone(replies), func(current reply[uint64]) bool { return lateSeats.contains(current.seat) }))
+		}
+		for _, current := range replies {
+			if current.err != nil {
+				lateSeats = lateSeats.withSeat(current.seat)
+			}
+		}
+		if len(heights) >= feed.ConfirmationCount {
+			warning.Stop()
 		}
 		switch {
 		case len(heights) >= record.Quorum:
 			return noGrace
 		case len(heights) >= feed.ConfirmationCount:
-			return minorityGrace
+			return maxStatusDelay // The poll also ends once the calls to the other seats have failed.
 		}
 		return unlimitedGrace
 	})

@@ -78,3 +78,35 @@ func TestLatestCursorOmitsNothingWhileSeatsAreUnreachable(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestCursorIgnoresAStaleSeatThatAnswersFirst(t *testing.T) {
+	for _, nearCount := range []int{1, 3} {
+		for _, roundTrip := range []time.Duration{600 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(nearCount, " near seats, others at ", roundTrip), func(t *testing.T) {
+				runWithFixture(t, func(_ *testing.T, f *fixture) {
+					const startCount = 50
+					for _, entry := range getTestLog()[:startCount] {
+						for _, seat := range f.seats[1:] {
+							require.NoError(f.t, seat.ledger.Append(entry))
+							seat.api.Publish(entry)
+						}
+					}
+					f.setLinks(testnetwork.Link{Delay: roundTrip / 2}, allOwners[nearCount:]...)
+					f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, nil, time.Minute)
+				})
+			})
+		}
+	}
+}
+
+func TestLatestCursorOmitsNothingOfAShortOutage(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		const startCount = 50
+		f.appendEntries(getTestLog()[:startCount]...)
+		f.setLinks(testnetwork.Link{Down: true}, allOwners[1:]...)
+		time.AfterFunc(500*time.Millisecond, func() { f.appendEntries(getTestLog()[startCount:]...) })
+		time.AfterFunc(5*time.Second, func() { f.setLinks(testnetwork.Link{}, allOwners...) })
+		endedCount := len(listExpected(getTestLog()[:startCount], client.WatchOptions{}))
+		f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, listExpected(getTestLog(), client.WatchOptions{})[endedCount:], time.Minute)
+	})
+}

@@ -13,4 +13,4 @@ A consumer that reaches no seat cannot learn the log's end, so its feed starts a
 
 **Test.** `TestLatestCursorOmitsNothingWhileSeatsAreUnreachable`, with one to four seats.
 
-**Cost.** Unless five seats answer within 1 s of the first, a lagging or lying seat can move the start back. The consumer then gets earlier results too, or a `PrunedError`.
+**Cost.** Unless five seats answer within 1 s of the first, a lagging or lying seat can move the start back. The consumer then gets earlier results too, or a `PrunedError`. [TF2](tf2-stale-seat-decides-latest-cursor.md) reduced that to outages.
