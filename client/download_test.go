@@ -14,6 +14,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
+	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -89,6 +90,22 @@ func TestLargeOutputIsReadOnASlowLink(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, len(state.Result.Output), 65_000)
 	})
+}
+
+func TestLargeOutputIsReadOnASlowLinkWithoutTheOwnersSeat(t *testing.T) {
+	for name, link := range map[string]testnetwork.Link{"down": {Down: true}, "paused": {Paused: true}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				id, reader := f.runJobWithLargeOutput(), f.enroll(cameraPrincipal.Owner, record.RoleReader, "analyst")
+				for _, seat := range []record.Owner{cameraPrincipal.Owner, (cameraPrincipal.Owner + 1) % record.OwnerCount} {
+					f.Network.SetLink(f.Manifest.Owners[seat].SeatAddress, link)
+					state, err := f.newClientOnSlowDownlink().GetJob(f.newContext(30*time.Second), reader, id, client.ReadOptions{})
+					require.NoError(t, err)
+					require.Greater(t, len(state.Result.Output), 65_000)
+				}
+			})
+		})
+	}
 }
 
 func TestLargeOutputIsFoundOnASlowLink(t *testing.T) {

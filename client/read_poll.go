@@ -29,7 +29,7 @@ const (
 	minProgressBytes = 4 << 10
 	// A seat is asked again after its retry-after, or a delay that doubles, up to maxPollDelay.
 	maxPollDelay = time.Second
-	// The bytes from a poll's first seat postpone the calls to the others by their time at minDownloadRate, in bytes per second. That is
+	// The bytes from a poll's preferred seat postpone the calls to the others by their time at minDownloadRate, in bytes per second. That is
 	// at most maxDownloadPause after they arrive, and maxDownloadTime in all, which covers the largest job on the slowest link.
 	minDownloadRate  = minProgressBytes
 	maxDownloadPause = time.Second
@@ -104,22 +104,10 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	firstReply, askOthers := context.WithCancel(ctx)
-	defer askOthers()
-	arrivals, initialBytes := make(chan reply[T]), c.receivedBytes[p.seats[0]].Load()
-	calls.Go(func() { p.repeatCalls(ctx, c, p.seats[0], arrivals) })
-	calls.Go(func() {
-		if p.prefersFirstSeat {
-			p.waitForFirstSeat(firstReply, c, initialBytes)
-		}
-		for _, seat := range p.seats[1:] {
-			if ctx.Err() == nil {
-				calls.Go(func() { p.repeatCalls(ctx, c, seat, arrivals) })
-			}
-		}
-	})
+	arrivals := make(chan reply[T])
+	noteReply := p.startCalls(ctx, c, &calls, arrivals)
 	var screened []reply[T]
-	p.gatherReplies(ctx, arrivals, askOthers, func(replies []reply[T]) time.Duration {
+	p.gatherReplies(ctx, arrivals, noteReply, func(replies []reply[T]) time.Duration {
 		if screened = replies; p.screenReplies != nil {
 			screened = p.screenReplies(replies)
 		}
@@ -131,26 +119,58 @@ func (p *poll[T]) run(ctx context.Context, c *Client, assess func([]reply[T]) ti
 	return screened, nil
 }
 
-// waitForFirstSeat returns once ctx ends or the other seats are due. Their copies of a long response would share its link.
-func (p *poll[T]) waitForFirstSeat(ctx context.Context, c *Client, receivedBytes int64) {
-	// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
-	if _, err := c.waitForEpochPoll(ctx); err != nil {
-		return
+// startCalls asks the seats, and returns the function that must get each of their replies. With prefersFirstSeat, the
+// preference passes to the next seat after a failure or a timeout, until record.VoteQuorum seats, and so an honest one, have had it.
+func (p *poll[T]) startCalls(ctx context.Context, c *Client, calls *sync.WaitGroup, arrivals chan<- reply[T]) (noteReply func(reply[T])) {
+	unanswered, endAllPreferences := context.WithCancel(ctx)
+	var preferences [record.OwnerCount]context.Context
+	var endPreference [record.OwnerCount]context.CancelFunc
+	for _, seat := range p.seats {
+		preferences[seat], endPreference[seat] = context.WithCancel(unanswered)
 	}
-	delay := c.getSeatTimeout() + p.extraHedgeDelay
-	for deadline := time.Now().Add(delay + maxDownloadTime); delay > 0 && precisetimer.SleepUnlessCanceled(ctx, delay); {
-		previousBytes := receivedBytes
-		receivedBytes = c.receivedBytes[p.seats[0]].Load()
-		delay = min(time.Duration(receivedBytes-previousBytes)*(time.Second/minDownloadRate), maxDownloadPause, time.Until(deadline))
+	calls.Go(func() {
+		extraDelay, downloadBudget := p.extraHedgeDelay, maxDownloadTime
+		for index, seat := range p.seats {
+			if ctx.Err() != nil {
+				return
+			}
+			initialBytes := c.receivedBytes[seat].Load()
+			calls.Go(func() { p.repeatCalls(ctx, c, seat, arrivals) })
+			if p.prefersFirstSeat && index < record.VoteQuorum {
+				downloadBudget -= c.waitForPreferredSeat(preferences[seat], seat, initialBytes, extraDelay, downloadBudget)
+				extraDelay = 0
+			}
+		}
+	})
+	return func(arrived reply[T]) {
+		if endPreference[arrived.seat](); isAnswer(arrived.err) {
+			endAllPreferences()
+		}
 	}
 }
 
-func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], askOthers func(), assess func([]reply[T]) time.Duration) {
+// waitForPreferredSeat returns once ctx ends or the next seat is due, whose copy of a long response would share the link.
+// It returns the part of downloadBudget by which the bytes from seat have extended the timeout.
+func (c *Client) waitForPreferredSeat(ctx context.Context, seat record.Owner, receivedBytes int64, extraDelay, downloadBudget time.Duration) (extension time.Duration) {
+	// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
+	if _, err := c.waitForEpochPoll(ctx); err != nil {
+		return 0
+	}
+	for delay := c.getSeatTimeout() + extraDelay; delay > 0 && precisetimer.SleepUnlessCanceled(ctx, delay); extension += delay {
+		previousBytes := receivedBytes
+		receivedBytes = c.receivedBytes[seat].Load()
+		delay = min(time.Duration(receivedBytes-previousBytes)*(time.Second/minDownloadRate), maxDownloadPause, downloadBudget-extension)
+	}
+	return extension
+}
+
+func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], noteReply func(reply[T]), assess func([]reply[T]) time.Duration) {
 	var replies []reply[T]
 	var graceEnded <-chan time.Time
-	for grace := unlimitedGrace; ; askOthers() {
+	for grace := unlimitedGrace; ; {
+		var arrived reply[T]
 		select {
-		case arrived := <-arrivals:
+		case arrived = <-arrivals:
 			if index := slices.IndexFunc(replies, func(earlier reply[T]) bool { return earlier.seat == arrived.seat }); index < 0 {
 				replies = append(replies, arrived)
 			} else if isAnswer(arrived.err) || !isAnswer(replies[index].err) {
@@ -173,6 +193,7 @@ func (p *poll[T]) gatherReplies(ctx context.Context, arrivals <-chan reply[T], a
 		case grace != previous:
 			graceEnded = time.After(grace)
 		}
+		noteReply(arrived)
 	}
 }
 
