@@ -128,6 +128,8 @@ type Ledger struct {
 
 	// archiveMutex serializes Archive and Prune.
 	archiveMutex sync.Mutex
+	// undeletedNames has the pruned segments whose deletion has failed. archiveMutex guards it.
+	undeletedNames map[string]bool
 
 	// writeMutex serializes changes to the directory's files, except the deletion of pruned ones.
 	writeMutex     sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,9 +69,13 @@ func (l *Ledger) Prune(ctx context.Context, archiveFS vfs.FS, path string, throu
 		if err := l.runWrite(func() error { return l.unpublishPruned(names, gaps) }); err != nil {
 			return Summary{}, err
 		}
+	}
+	if maps.Copy(names, l.undeletedNames); len(names) > 0 {
 		if err := l.removeFiles(names); err != nil {
-			return Summary{}, fmt.Errorf("deleting the pruned segments, which the next start restores: %w", err)
+			l.undeletedNames = names
+			return Summary{}, fmt.Errorf("deleting the pruned segments, which the next prune deletes or the next start restores: %w", err)
 		}
+		l.undeletedNames = nil
 	}
 	// This also deletes the keys that an interrupted Prune left.
 	if pruned := l.ListPruned(); len(pruned) > 0 {
