@@ -121,11 +121,13 @@ func (d *Device) findPendingJob(sequence uint64) *Handle {
 func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID) error {
 	c := d.shard.client
 	state, err := c.fetchJob(ctx, d.identity, id, ReadOptions{}, true)
-	if err != nil {
-		return err
-	}
 	d.shard.lock()
 	defer d.shard.unlock()
+	if errors.Is(err, ErrArchived) && d.directory == nil {
+		return cmp.Or(d.findArchivedAttempt(h.request, id), err)
+	} else if err != nil {
+		return err
+	}
 	original, request := &state.Ack.Record.Request, h.request
 	if original.Kernel != request.Kernel || h.hasKernelVersion && original.KernelVersion != request.KernelVersion ||
 		original.Parameters != request.Parameters || original.InputDigest != request.InputDigest || original.NamedInputs != request.NamedInputs || original.Reference != request.Reference {
@@ -147,6 +149,21 @@ func (d *Device) followOriginal(ctx context.Context, h *Handle, id record.JobID)
 		h.addReplicas(&state.Extensions[index])
 	}
 	h.collectElsewhere()
+	return nil
+}
+
+// findArchivedAttempt returns an error if an earlier call, which ended with ErrUnauthorized, has run request under the
+// archived id, or may have. The caller holds the shard's mutex.
+func (d *Device) findArchivedAttempt(request *record.Request, id record.JobID) error {
+	for _, earlier := range d.resumed {
+		switch {
+		case earlier.request.JobID != id || !isSameJob(*earlier.request, *request):
+		case earlier.ack != nil:
+			return errOutcomeArchived
+		case errors.Is(earlier.err, ErrInconclusive):
+			return earlier.err
+		}
+	}
 	return nil
 }
 

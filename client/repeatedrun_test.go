@@ -13,6 +13,7 @@ import (
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/intake"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // startBeforeConnection starts a job in a process whose connections wait for the call of connect.
@@ -308,6 +309,34 @@ func TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne(t *testing.T) {
 					require.ErrorIs(t, err, client.ErrArchived)
 					require.NotErrorIs(t, err, client.ErrInconclusive)
 				}
+			})
+		})
+	}
+}
+
+// The request of a denied call stays in the outbox, and runs once the device is enrolled.
+func TestResubmitRecognizesTheArchivedRequestOfADeniedCall(t *testing.T) {
+	for name, isAckLost := range map[string]bool{"acked": false, "ack lost": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				device, isDown := f.newCameraWithOutage()
+				job, ctx := f.newJob(), f.newContext(5*time.Minute)
+				job.CaptureTime = time.Now()
+				f.Log.SetKey(cameraPrincipal, record.PublicKey{})
+				_, err := device.Resubmit(ctx, newCameraJobID(1), job)
+				require.ErrorIs(t, err, client.ErrUnauthorized)
+				f.Log.SetKey(cameraPrincipal, device.GetIdentity().GetPublicKey())
+				f.Log.SetStalled(isAckLost)
+				time.Sleep(10 * time.Second)
+				isDown.Store(true)
+				f.Log.SetStalled(false)
+				time.Sleep(time.Minute)
+				f.requireCameraHead(1)
+				f.Log.Prune()
+				isDown.Store(false)
+				_, err = device.Resubmit(ctx, newCameraJobID(1), job)
+				require.ErrorIs(t, err, client.ErrArchived)
+				require.ErrorIs(t, err, client.ErrInconclusive)
 			})
 		})
 	}

@@ -10,8 +10,10 @@ Found by a model that wrote none of the code.
 
 **Fix.** Without a directory, `Resubmit` adds `ErrInconclusive` if the head's digest is that of its request, or if the seats may have pruned since it sent the request. The gateway then fails the job as "may have run".
 
-**Not covered.** By reading, the SDK keeps sending the first request of a device that was not enrolled yet, after `Resubmit` has returned. If that request loses its ack and is pruned, the gateway's next call cannot tell it from another writer's. This was not reproduced.
+The same holds for the request of an earlier call that was denied, which the SDK keeps sending until the device is enrolled.
 
-**Test.** `TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne`. It covers the SDK. The gateway's condition was checked only with the tester's script.
+**Not covered.** By reading, a gateway forgets such a denied request at a restart. It would run again if it was logged in the seconds before the gateway's next attempt, and pruned while the gateway was down. This was not reproduced.
+
+**Test.** `TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne` and `TestResubmitRecognizesTheArchivedRequestOfADeniedCall`. They cover the SDK. The gateway's condition was checked only with the tester's script.
 
 **Cost.** As for TB4, a first job that never ran can end as "may have run", if another writer used the device and the seats pruned while it waited for an answer.
