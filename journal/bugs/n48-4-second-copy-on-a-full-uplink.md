@@ -3,6 +3,7 @@
 State: partly fixed
 
 Through a relay it is fixed. [Without one](../sdk-fallback.md), a second copy starts after 8 s: a slow uplink looks like a replica that stalls, and two of those must not use up the deadline.
+`TestUploadWithoutARelayThatFitsTheDeadlineIsCertified` is expected to fail: an upload of 20 s fails beside its further copies, and one of 7 s does not.
 The rest describes the earlier design.
 
 Found by a model that wrote none of the code. It is the case of [N13-9](n13-9-slow-upload-without-a-relay.md) for a device that has measured its uplink.
