@@ -53,6 +53,7 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/tallyport, readOnly: true}
             - {name: state, mountPath: /var/lib/tallyport}
+            - {name: tmp, mountPath: /tmp}
       volumes:
         - name: config
           projected:
@@ -62,6 +63,9 @@ spec:
               - secret: {name: tallyport-seat}
         - name: state
           persistentVolumeClaim: {claimName: tallyport-seat}
+        # "kernel install" unpacks an archive here to check it.
+        - name: tmp
+          emptyDir: {}
 ---
 # Use a storage class that syncs in under 1 ms. The ledger grows by 460 bytes a job until it is pruned.
 apiVersion: v1

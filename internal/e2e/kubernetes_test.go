@@ -195,3 +195,15 @@ func TestNetworkPolicyRestrictsExactlyTheMetricsPorts(t *testing.T) {
 	require.NotEmpty(t, expected)
 	require.Equal(t, expected, isRestricted)
 }
+
+// "kernel install" unpacks an archive below os.TempDir, and the pod's root file system is read-only.
+func TestSeatPodHasAWritableTemporaryDirectory(t *testing.T) {
+	n := &namespace{t: t, objects: loadKubernetesObjects(t, "seat.yaml")}
+	spec := n.findObject("StatefulSet", seatObject).Spec.Template.Spec
+	volumeNames := map[string]string{}
+	for _, mount := range spec.Containers[0].VolumeMounts {
+		volumeNames[mount.MountPath] = mount.Name
+	}
+	require.Contains(t, volumeNames, "/tmp")
+	require.Contains(t, spec.Volumes, volumeSpec{Name: volumeNames["/tmp"]}, "the volume at /tmp must be an emptyDir")
+}
