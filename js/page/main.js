@@ -2,7 +2,7 @@
 import { MAX_FILE_BYTES, MAX_PROOF_FILE_BYTES, VerificationError, encodeHex, escapeUnprintable, requireCondition } from "../src/bytes.js";
 import { verifyInput } from "../src/certificate.js";
 import { parseManifest } from "../src/manifest.js";
-import { MAX_INPUT_BYTES, verifyConsortiumID, verifyProof } from "../src/proof.js";
+import { ConsortiumMismatchError, MAX_INPUT_BYTES, verifyConsortiumID, verifyProof } from "../src/proof.js";
 import { summarizeProof } from "../src/summary.js";
 
 /** @typedef {{className: string, children: HTMLElement[]}} View */
@@ -17,6 +17,7 @@ const fileFields = [manifestField, proofField, inputField];
 const PROBLEMS = {
   manifest: "is not a valid manifest.",
   id: "is not the manifest of the consortium whose ID you gave.",
+  malformedID: "was not checked, since the trusted consortium ID is malformed: it must have 64 hexadecimal digits.",
   proof: "was altered, or is not a certificate or evidence file of this consortium. It proves nothing about any job or owner.",
   input: "is not the file that this job ran on.",
 };
@@ -85,6 +86,10 @@ async function checkFile(field, problem, check) {
   try {
     return await check();
   } catch (error) {
+    if (error instanceof ConsortiumMismatchError) {
+      const sentence = `${getFileName(manifestField)} is the manifest of another consortium than the one that ${getFileName(field)} names.`;
+      throw new FileError(`${sentence} Under this manifest, that file proves nothing about any job or owner.`, { cause: error.message });
+    }
     throw error instanceof VerificationError ? new FileError(`${getFileName(field)} ${problem}`, { cause: error.message }) : error;
   }
 }
@@ -94,7 +99,8 @@ async function verifyFields() {
   if (!hasFile(manifestField)) return createMessage("", "Nothing verified yet", "Choose the consortium's manifest.");
   const manifest = await checkFile(manifestField, PROBLEMS.manifest, async () => parseManifest(await readField(manifestField, MAX_FILE_BYTES)));
   const isIDChecked = expectedIDField.value.trim() !== "";
-  if (isIDChecked) await checkFile(manifestField, PROBLEMS.id, () => verifyConsortiumID(manifest, expectedIDField.value));
+  const idProblem = /^[0-9a-f]{64}$/i.test(expectedIDField.value.replace(/\s/g, "")) ? PROBLEMS.id : PROBLEMS.malformedID;
+  if (isIDChecked) await checkFile(manifestField, idProblem, () => verifyConsortiumID(manifest, expectedIDField.value));
   if (!hasFile(proofField)) {
     const text = `Choose a certificate or evidence file. The consortium ID of ${manifest.name} is ${encodeHex(manifest.id)}.`;
     return createMessage("", "Nothing verified yet", text);
@@ -139,11 +145,28 @@ function showView({ className, children }) {
   resultSection.replaceChildren(...children);
 }
 
-async function updateResult() {
+/** @param {string} [note] follows the result's first sentence */
+async function showResult(note) {
   const updateNumber = ++updateCount;
   showView(createMessage("", "Verifying", ""));
   const view = await verifyFields().catch(describeError);
+  if (note) view.children.splice(2, 0, createElement("p", note));
   if (updateNumber === updateCount) showView(view);
+}
+
+function updateResult() {
+  return showResult();
+}
+
+/**
+ * Explains why several dropped files selected one field.
+ * @param {File[]} files
+ * @param {HTMLInputElement} field
+ */
+function describeCollision(files, field) {
+  const names = new Intl.ListFormat("en").format(files.map(({ name, size }) => `${name} (${size === 0 ? "empty" : `${size} bytes`})`));
+  const kinds = ["manifests", "certificate or evidence files", "neither a manifest nor a certificate or evidence file, so each would be the input"];
+  return `${names} are ${kinds[fileFields.indexOf(field)]}. Drop at most one manifest, one proof file and one input.`;
 }
 
 /**
@@ -162,20 +185,29 @@ async function handleDrop(event) {
   event.preventDefault();
   try {
     const files = Array.from(event.dataTransfer?.files ?? []);
-    const target = fileFields.find((field) => field.parentElement?.contains(/** @type {Node} */ (event.target)));
-    const fields = target && files.length === 1 ? [target] : await Promise.all(files.map(selectField));
-    if (new Set(fields).size < fields.length) {
-      for (const field of fileFields) field.value = "";
+    const directory = Array.from(event.dataTransfer?.items ?? [], (item) => item.webkitGetAsEntry()).find((entry) => entry?.isDirectory);
+    if (directory) {
       updateCount++;
-      showView(createMessage("invalid", "Too many files", "Drop at most one manifest, one proof file and one input."));
+      showView(createMessage("invalid", "Could not verify", `${directory.name} is a directory. Drop the files in it.`));
       return;
     }
+    const target = fileFields.find((field) => field.parentElement?.contains(/** @type {Node} */ (event.target)));
+    const fields = target && files.length === 1 ? [target] : await Promise.all(files.map(selectField));
+    const repeatedField = fields.find((field, index) => fields.indexOf(field) < index);
+    if (repeatedField) {
+      for (const field of fileFields) field.value = "";
+      updateCount++;
+      showView(createMessage("invalid", "Too many files", describeCollision(files.filter((_, index) => fields[index] === repeatedField), repeatedField)));
+      return;
+    }
+    const replacedInputName = fields.includes(inputField) && target !== inputField ? getFileName(inputField) : "";
     for (const [index, field] of fields.entries()) {
       const transfer = new DataTransfer();
       transfer.items.add(files[index]);
       field.files = transfer.files;
     }
-    await updateResult();
+    const note = `${getFileName(inputField)} is neither a manifest nor a certificate or evidence file, so it replaced ${replacedInputName} as the input.`;
+    await showResult(replacedInputName && note);
   } catch (error) {
     showView(describeError(error));
   }

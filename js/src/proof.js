@@ -1,4 +1,4 @@
-import { areBytesEqual, encodeHex, quoteText, requireCondition } from "./bytes.js";
+import { VerificationError, areBytesEqual, encodeHex, quoteText, requireCondition } from "./bytes.js";
 import { WORKER_VOTES_VERSION, decodeCertificate, getPosition, verifyCertificate, verifyInput } from "./certificate.js";
 import { followCommitteeProofs, followEpochProofs } from "./epochs.js";
 import { decodeEvidence, verifyEvidence } from "./evidence.js";
@@ -9,6 +9,9 @@ import { parseJSON } from "./json.js";
 
 /** Bounds the input that the command line and the page read into memory. */
 export const MAX_INPUT_BYTES = 1 << 30;
+
+/** The file's consortium_id differs from the manifest's ID. */
+export class ConsortiumMismatchError extends VerificationError {}
 
 /**
  * Verifies a certificate or evidence file and returns its fields, or throws a VerificationError.
@@ -22,10 +25,9 @@ export async function verifyProof(manifest, content, input) {
   const value = parseJSON(content);
   const isEvidence = value instanceof Map && value.get("format") === "tallyport-evidence";
   const proof = isEvidence ? decodeEvidence(value, "evidence") : decodeCertificate(value, "certificate");
-  requireCondition(
-    areBytesEqual(proof.consortium_id, manifest.id),
-    `the file is of consortium ${encodeHex(proof.consortium_id)}, but the manifest's ID is ${encodeHex(manifest.id)}`,
-  );
+  if (!areBytesEqual(proof.consortium_id, manifest.id)) {
+    throw new ConsortiumMismatchError(`the file is of consortium ${encodeHex(proof.consortium_id)}, but the manifest's ID is ${encodeHex(manifest.id)}`);
+  }
   const isVersionValid = value instanceof Map && value.has("epoch_proofs") ? proof.version > 1 && proof.epoch_proofs.length > 0 : proof.version !== 2;
   requireCondition(isVersionValid, "version 1 allows no epoch_proofs, version 2 needs some, and an empty list must be omitted");
   const epoch = proof.format === "tallyport-certificate" && proof.version >= WORKER_VOTES_VERSION

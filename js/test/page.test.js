@@ -104,7 +104,7 @@ test("the page takes dropped files and states what is proven", async (t) => {
   await assertFitsPhone(page);
 
   await page.fill("#expected-id", "<img src=x>");
-  assert.match(await readResult(page, /^Not valid/), /expected "<img src=x>"/);
+  assert.match(await readResult(page, /^Not valid/), /trusted consortium ID is malformed[^]*expected "<img src=x>"/);
   await page.fill("#expected-id", "a\u202eb\u3164c\ufe0f");
   assert.ok((await readResult(page, /^Not valid/)).includes(String.raw`a\u202eb\u3164c\ufe0f`));
   await page.fill("#expected-id", ` ${layouts.consortium_id} `);
@@ -166,4 +166,29 @@ test("a dropped file that starts with over 1 MiB of epoch proofs is not taken fo
   await page.waitForFunction(() => /** @type {HTMLInputElement} */ (document.getElementById("manifest")).value !== "");
   assert.match(await page.inputValue("#proof"), /download$/);
   assert.equal(await page.inputValue("#input"), "");
+});
+
+test("the page names another consortium's manifest and a truncated ID as the cause", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  const certificate = readVectorText("valid/certificate.json").replace(layouts.consortium_id, "0".repeat(64));
+  await dropTexts(page, [certificate, readVectorText("consortium.toml")], "body");
+  assert.match(await readResult(page, /^Not valid/), /download is the manifest of another consortium than the one that download names/);
+  await page.fill("#expected-id", layouts.consortium_id.slice(0, 60));
+  assert.match(await readResult(page, /^Not valid/), /trusted consortium ID is malformed/);
+});
+
+test("the page names the cause of an ambiguous or unreadable drop", async (t) => {
+  const { page } = await openPage(t, PAGE_URL.href);
+  await dropTexts(page, [readVectorText("consortium.toml"), "photo", ""], "body");
+  assert.match(await readResult(page, /^Too many files/), /download \(5 bytes\) and download \(empty\) are neither a manifest nor a certificate/);
+
+  await dropVectors(page, ["input.csv", "valid/certificate.json", "consortium.toml"]);
+  await readResult(page, /^Valid certificate$/);
+  await dropTexts(page, ["{}"], "body");
+  assert.match(await readResult(page, /^Not valid/), /download is neither a manifest nor a certificate or evidence file, so it replaced download as the input/);
+
+  const session = await page.context().newCDPSession(page);
+  const data = { items: [], files: [getVectorPath("valid")], dragOperationsMask: 1 };
+  for (const type of /** @type {const} */ (["dragEnter", "dragOver", "drop"])) await session.send("Input.dispatchDragEvent", { type, x: 5, y: 5, data });
+  assert.match(await readResult(page, /^Could not verify/), /valid is a directory/);
 });
