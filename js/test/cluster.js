@@ -11,12 +11,13 @@ import { REPOSITORY_DIRECTORY } from "./fixture.js";
  * Returns once the cluster is ready. `runTallyport` runs a command in `directory`, which holds the
  * cluster's files in cluster/.
  * @param {import("node:test").TestContext} t
+ * @param {number} [workerCount] of all owners
  */
-export async function startCluster(t) {
+export async function startCluster(t, workerCount = 7) {
   const directory = mkdtempSync(join(tmpdir(), "tallyport-js-"));
   const binaryPath = join(directory, "tallyport");
   execFileSync("go", ["build", "-o", binaryPath, "./cmd/tallyport"], { cwd: REPOSITORY_DIRECTORY });
-  const args = ["dev", "--directory", "cluster", "--workers", "7", "--kernel", `${REPOSITORY_DIRECTORY}internal/userkernel/testdata/sides`];
+  const args = ["dev", "--directory", "cluster", "--workers", `${workerCount}`, "--kernel", `${REPOSITORY_DIRECTORY}internal/userkernel/testdata/sides`];
   const child = spawn(binaryPath, args, { cwd: directory, stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(child, "exit");
   const stopCluster = () => {

@@ -36,6 +36,12 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
   };
 
   await waitForText("#throughput-chart", "certified 0/s");
+  await t.test("names the cause of an empty list and of a malformed token", async () => {
+    await lookUpJob(getToken("owner0"), "");
+    assert.match(await page.locator("#timeline", { hasNotText: "Waiting for the seat" }).innerText(), /has seen no job.*since it started/);
+    await lookUpJob(`\u201c${getToken("owner0")}\u201d`, "");
+    assert.match(await page.locator("#timeline .banner").innerText(), /token is malformed/);
+  });
   const jobArgs = ["--kernel", "cold-chain", "--parameters", PARAMETERS, "--reference", REFERENCE + CONTROL_TEXT];
   jobArgs.push(join(REPOSITORY_DIRECTORY, "samples/reefer.csv"));
   const jobID = JSON.parse(runTallyport("submit", "--device", "cluster/device", "--json", ...jobArgs).stdout).job_id;
@@ -78,6 +84,18 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
     await lookUpJob(getToken("owner0"), JSON.parse(stdout).job_id);
     await waitForText("#timeline", /plate-read.*outcome/);
     assert.match(await page.locator("#timeline").innerText(), /outcome\s+rejected/);
+  });
+
+  await t.test("puts the job of an evidence record into the field", async () => {
+    await page.route("**/page/overview*", async (route) => {
+      const evidence = [{ kind: "forged_vote", accused: "owner5", height: 4, time_ms: 1, job_key: "4-0" }];
+      await route.fulfill({ json: { ...(await (await route.fetch()).json()), evidence } });
+    });
+    await page.route("**/page/timeline*", (route) => route.continue({ url: `http://${address}/page/timeline?job_id=${jobID}` }));
+    await page.click("#evidence button");
+    await waitForText("#timeline", "cold-chain");
+    await page.unrouteAll({ behavior: "wait" });
+    assert.equal(await page.inputValue("#job-id"), jobID);
   });
 
   await t.test("dates an open job's state, and shows no previous job during a lookup", async () => {
@@ -145,7 +163,17 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
       await sleep(700);
     }
     await page.reload();
-    await waitForText("#owners tbody tr", /owner1stutters.*ms, \d+ s ago/);
+    await waitForText("#owners tbody tr", /owner1(stutters|has stuttered).*ms, \d+ s ago/);
+    await page.route("**/page/overview*", async (route) => {
+      const overview = await (await route.fetch()).json();
+      Object.assign(overview.delays[1], { age_ms: 123_000, ongoing: false });
+      await route.fulfill({ json: overview });
+    });
+    await waitForText("#owners tbody tr", /owner1.*123 s ago/);
+    const text = await page.locator("body").innerText();
+    await page.unrouteAll({ behavior: "wait" });
+    assert.match(text, /owner1 has stuttered: it fell behind/);
+    assert.doesNotMatch(text, /owner1\s+stutters/);
   });
 
   await t.test("names the cause of an extension first, and no suspect without evidence", async () => {

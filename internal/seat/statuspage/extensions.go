@@ -28,7 +28,8 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote, relayVoters []reco
 		}
 	}
 	addReplicas(job.Ack.Record.Replicas)
-	for _, extension := range job.Extensions {
+	var replaced []record.WorkerID
+	for index, extension := range job.Extensions {
 		var found []record.WorkerID
 		switch position := getLogPosition(extension.Inclusion); extension.Record.Reason {
 		case record.ReasonShadow:
@@ -37,13 +38,17 @@ func findExtensionCauses(job *ledger.Job, votes []loggedVote, relayVoters []reco
 		case record.ReasonMismatch:
 			found = listDissenters(job, votes, position)
 		case record.ReasonOverdue, record.ReasonAllOwners:
-			found = dropEarlyVoters(listLateReplicas(job, extension.Inclusion, replicas, votes), relayVoters, len(extension.Record.Replicas))
+			if found = listLateBesideNewRuns(job, index, replicas, replaced, votes); len(found) == 0 {
+				found = listLateReplicas(job, extension.Inclusion, replicas, votes)
+			}
+			found = dropEarlyVoters(found, relayVoters, len(extension.Record.Replicas))
 		default:
 			found = listLostReplicas(replicas, votes, position, len(extension.Record.Replicas))
 		}
 		// One that is singled out has been replaced, and so is not late for a later extension.
 		if causes = append(causes, found); len(found) <= len(extension.Record.Replicas) {
 			replicas = slices.DeleteFunc(replicas, func(worker record.WorkerID) bool { return slices.Contains(found, worker) })
+			replaced = append(replaced, slices.DeleteFunc(slices.Clone(found), func(worker record.WorkerID) bool { return slices.Contains(replaced, worker) })...)
 		}
 		addReplicas(extension.Record.Replicas)
 	}
@@ -79,13 +84,42 @@ func listSilentReplicas(replicas []record.WorkerID, votes []loggedVote, position
 	})
 }
 
+// listFailedReplicas returns the replicas that never gave the certified output.
+func listFailedReplicas(job *ledger.Job, replicas []record.WorkerID, votes []loggedVote) []record.WorkerID {
+	return slices.DeleteFunc(slices.Clone(replicas), func(worker record.WorkerID) bool {
+		return slices.ContainsFunc(votes, func(vote loggedVote) bool { return vote.Worker == worker && isCertifiedOutput(job, vote.Output) })
+	})
+}
+
+// listLateBesideNewRuns returns the causes of job.Extensions[index] if an earlier extension added a run less than the job's cost ago,
+// and otherwise nil. That run is not due, and the log and the relay may each replace one replica, so a replaced one can be the cause again.
+func listLateBesideNewRuns(job *ledger.Job, index int, replicas, replaced []record.WorkerID, votes []loggedVote) []record.WorkerID {
+	extension, older := job.Extensions[index].Inclusion, slices.Clone(replicas)
+	for _, earlier := range job.Extensions[:index] {
+		if extension.Checkpoint.Checkpoint.ClockMs-earlier.Checkpoint.Checkpoint.ClockMs < uint64(job.Ack.Record.Request.CostMs) {
+			for _, added := range earlier.Record.Replicas {
+				older = slices.DeleteFunc(older, func(worker record.WorkerID) bool { return worker == added.Worker })
+			}
+		}
+	}
+	if len(older) == len(replicas) {
+		return nil
+	}
+	position := getLogPosition(extension)
+	silent := listSilentReplicas(older, votes, position)
+	if failed := listFailedReplicas(job, silent, votes); len(failed) > 0 {
+		return failed
+	} else if repeated := listSilentReplicas(replaced, votes, position); len(repeated) > 0 {
+		return repeated
+	}
+	return silent
+}
+
 // listLateReplicas returns the silent replicas. The log also replaces runs before they are due, when it stops trusting
 // their owner, so this prefers those that never gave the certified output, unless all were late, as with a late input.
 func listLateReplicas(job *ledger.Job, extension record.Inclusion, replicas []record.WorkerID, votes []loggedVote) []record.WorkerID {
 	silent := listSilentReplicas(replicas, votes, getLogPosition(extension))
-	failed := slices.DeleteFunc(slices.Clone(silent), func(worker record.WorkerID) bool {
-		return slices.ContainsFunc(votes, func(vote loggedVote) bool { return vote.Worker == worker && isCertifiedOutput(job, vote.Output) })
-	})
+	failed := listFailedReplicas(job, silent, votes)
 	wasDue := extension.Checkpoint.Checkpoint.ClockMs-job.Ack.Checkpoint.Checkpoint.ClockMs >= uint64(job.Ack.Record.Request.CostMs)
 	if len(failed) == 0 || wasDue && len(silent) == len(replicas) {
 		return silent
@@ -113,16 +147,30 @@ func listLostReplicas(replicas []record.WorkerID, votes []loggedVote, position [
 	return listSilentReplicas(silent, votes, findVotePosition(votes, silent[count-1]))
 }
 
-// describeCauses names the machines: a replica's seat if that was silent or behind, and otherwise the replica.
+// describeCauses names the machines: the relay if it was down, since it forwards inputs and votes; a replica's seat if that was silent
+// or behind; and otherwise the replica.
 func (p *Page) describeCauses(job *ledger.Job, extension *record.Proven[*record.Extension], causes []record.WorkerID) (names []string) {
 	checkpoint, reason := &extension.Checkpoint.Checkpoint, extension.Record.Reason
 	start, end := time.UnixMilli(int64(job.Ack.Checkpoint.Checkpoint.WallTimeMs)), time.UnixMilli(int64(checkpoint.WallTimeMs))
+	isLate := reason == record.ReasonOverdue || reason == record.ReasonAllOwners
+	if relay := job.Ack.Record.Relay; isLate && relay != nil && !slices.Contains(causes, relay.Worker) {
+		name := p.formatWorker(checkpoint.Epoch, relay.Worker)
+		for _, outage := range p.outages.listDuring(start.UnixMilli(), end.UnixMilli()) {
+			if outage.Worker != name || outage.StartMs > end.Add(sampleInterval).UnixMilli() {
+				continue
+			}
+			// An outage that was first sampled after the extension may also have begun after it.
+			if names = []string{"the relay " + name + ", which was down"}; outage.StartMs <= end.UnixMilli() {
+				return names
+			}
+		}
+	}
 	for _, worker := range causes {
 		var suffix string
 		name, seat := p.formatWorker(checkpoint.Epoch, worker), "the seat of "+p.getOwnerName(checkpoint.Epoch, worker.Owner)
 		if reason == record.ReasonSeatSilent {
 			name = seat
-		} else if (reason == record.ReasonOverdue || reason == record.ReasonAllOwners) && p.delays.wasDelayed(worker.Owner, start, end) {
+		} else if isLate && p.delays.wasDelayed(worker.Owner, start, end) {
 			suffix = ", whose seat was behind"
 		}
 		names = append(names, name+suffix)

@@ -53,12 +53,15 @@ func newHistories() map[string]*history {
 	}
 }
 
-// Run samples the counters until ctx ends.
+// Run samples the counters and the workers' states until ctx ends.
 func (p *Page) Run(ctx context.Context) {
 	for precisetimer.SleepUnlessCanceled(ctx, precisetimer.ComputeAlignedDelay(sampleInterval)) {
 		counters, now := p.config.GetCounters(), time.Now()
 		for _, current := range p.histories {
 			current.addSample(now, &counters)
+		}
+		if counters.IsCurrent {
+			p.outages.addSample(now.UnixMilli(), p.listDownWorkers())
 		}
 	}
 }

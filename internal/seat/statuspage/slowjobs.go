@@ -88,7 +88,7 @@ func (s *slowJobs) addEntry(entry *record.LedgerEntry, finalTimeMs uint64) {
 
 func (m *slowMinute) addJob(job openJob, outcome *record.Outcome, epoch uint32, finalTimeMs uint64) {
 	ended := slowJob{
-		recentJob: recentJob{Label: outcome.Status.String(), TimeMs: finalTimeMs, id: outcome.JobID, epoch: epoch},
+		recentJob: recentJob{Label: describeOutcome(outcome), TimeMs: finalTimeMs, id: outcome.JobID, epoch: epoch},
 		CostMs:    int64(job.costMs), SinceAssignmentMs: max(int64(finalTimeMs-job.assignedAtMs), 0),
 	}
 	if ended.SinceCaptureMs = ended.SinceAssignmentMs; job.captureTimeMs != 0 && job.captureTimeMs < job.assignedAtMs {

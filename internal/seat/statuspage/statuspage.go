@@ -60,6 +60,7 @@ type Page struct {
 	slowest    slowJobs
 	finalTimes finalTimes
 	delays     seatDelays
+	outages    workerOutages
 	jobReads   *semaphore.Weighted
 }
 

@@ -191,7 +191,7 @@ func TestOverviewFollowsEvidence(t *testing.T) {
 func TestHistoryIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		counters := Counters{IsCurrent: true}
-		page := New(Config{GetCounters: func() Counters {
+		page := New(Config{ListWorkers: func(record.Owner) []scheduler.Worker { return nil }, GetCounters: func() Counters {
 			counters.Certified += 50
 			counters.JobDuration.Observe(100 * time.Millisecond)
 			return counters

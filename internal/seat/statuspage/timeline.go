@@ -42,6 +42,8 @@ type timeline struct {
 	Relay string `json:"relay"`
 	// OwnWorkers lists the job's workers that belong to this seat's owner.
 	OwnWorkers []workerTiming `json:"own_workers"`
+	// Outages lists those of the device owner's workers around the job. A paused relay that the device left records no step.
+	Outages []workerOutage `json:"outages"`
 	// Incomplete reports that events may be missing.
 	Incomplete bool `json:"incomplete"`
 }
@@ -117,9 +119,13 @@ func (p *Page) buildTimeline(ctx context.Context, job *ledger.Job) *timeline {
 	p.addRecords(ctx, result, job)
 	result.Events = append(result.Events, p.listSeatEvents(requestDigest)...)
 	for _, worker := range result.OwnWorkers {
-		result.Events = append(result.Events, worker.events...)
+		result.Events = slices.Concat(result.Events, convertSteps(worker.Worker, worker.steps), p.convertRelaySteps(worker.Worker, assigned.Epoch, worker.steps))
 	}
+	result.Events = p.outages.dropMissedDeliveries(result.Events, int64(assigned.WallTimeMs))
 	result.arrangeEvents(request.CaptureTimeMs)
+	result.Outages = slices.DeleteFunc(p.outages.listDuring(result.TimeMs, result.Events[len(result.Events)-1].unixMs), func(outage workerOutage) bool {
+		return !strings.HasPrefix(outage.Worker, p.getOwnerName(assigned.Epoch, request.JobID.Device.Owner)+"/")
+	})
 	return result
 }
 
@@ -133,11 +139,7 @@ func (p *Page) addRecords(ctx context.Context, result *timeline, job *ledger.Job
 	}
 	addEvent(job.Ack.Inclusion, event{Kind: "assignment", Detail: "entered at " + p.getOwnerName(assigned.Epoch, assignment.EntrySeat), Workers: p.formatReplicas(assigned.Epoch, assignment.Replicas)})
 	votes, isComplete := p.findVotes(ctx, job)
-	var relayVoters []record.Owner
-	for _, worker := range result.OwnWorkers {
-		relayVoters = append(relayVoters, worker.voters...)
-	}
-	for index, causes := range findExtensionCauses(job, votes, relayVoters) {
+	for index, causes := range findExtensionCauses(job, votes, listRelayVoters(result.OwnWorkers)) {
 		extension := &job.Extensions[index]
 		addEvent(extension.Inclusion, event{
 			Kind: "extension", Detail: extension.Record.Reason.String(), Causes: p.describeCauses(job, extension, causes),

@@ -3,16 +3,22 @@ package statuspage
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
+	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
-// timingTimeout is how long a timeline waits for a worker.
-const timingTimeout = 2 * time.Second
+const (
+	// timingTimeout is how long a timeline waits for the workers.
+	timingTimeout = 2 * time.Second
+	// maxParallelTimingQueries bounds the descriptors of one timeline.
+	maxParallelTimingQueries = 64
+)
 
 // workerTiming is a worker's own account of a job. The ledger has only assignments and votes.
 type workerTiming struct {
@@ -20,9 +26,7 @@ type workerTiming struct {
 	// Timing is nil if the worker did not answer, or no longer has the job's events.
 	Timing *timing `json:"timing"`
 
-	events []event
-	// voters has the owner of each vote that the worker received as the job's relay.
-	voters []record.Owner
+	steps []jobtrace.Event
 }
 
 // timing divides a worker's time in one job. A stage that the task did not finish lasts until the task's end.
@@ -82,25 +86,54 @@ func (p *Page) listOwnWorkers(job *ledger.Job) (own []record.Endpoint) {
 	return own
 }
 
+// listUnloggedWorkers returns the own workers that may answer, other than logged. The log does not name a relay that took a job over.
+func (p *Page) listUnloggedWorkers(logged []record.Endpoint) (others []record.Endpoint) {
+	for _, worker := range p.config.ListWorkers(p.config.Owner) {
+		isLogged := slices.ContainsFunc(logged, func(endpoint record.Endpoint) bool { return endpoint.Worker == worker.Worker })
+		if !isLogged && worker.State != payload.WorkerDown && worker.Address != "" && worker.TLSKey != (record.PublicKey{}) {
+			others = append(others, worker.Endpoint)
+		}
+	}
+	return others
+}
+
+// fetchTimings returns the accounts of the own workers that the log names for job, and of any other that took a step in it.
 func (p *Page) fetchTimings(ctx context.Context, job *ledger.Job, requestDigest record.Digest) []workerTiming {
 	ctx, cancel := context.WithTimeout(ctx, timingTimeout)
 	defer cancel()
-	endpoints := p.listOwnWorkers(job)
-	timings := make([]workerTiming, len(endpoints))
-	var queries sync.WaitGroup
+	logged := p.listOwnWorkers(job)
+	endpoints := slices.Concat(logged, p.listUnloggedWorkers(logged))
+	answers := make([][]jobtrace.Event, len(endpoints))
+	var queries errgroup.Group
+	queries.SetLimit(maxParallelTimingQueries)
 	for index, endpoint := range endpoints {
-		timings[index].Worker = p.formatWorker(p.config.Manifest.GetLatest().Epoch, endpoint.Worker)
-		queries.Go(func() {
-			steps := p.config.FetchEvents(ctx, endpoint, requestDigest)
-			timings[index].Timing, timings[index].events = computeTiming(steps), convertSteps(timings[index].Worker, steps)
-			timings[index].events = append(timings[index].events, p.convertRelaySteps(timings[index].Worker, job.Ack.Checkpoint.Checkpoint.Epoch, steps)...)
-			for _, step := range steps {
-				if step.Kind == jobtrace.VoteReceived {
-					timings[index].voters = append(timings[index].voters, record.Owner(step.Value))
-				}
-			}
+		queries.Go(func() error {
+			answers[index] = p.config.FetchEvents(ctx, endpoint, requestDigest)
+			return nil
 		})
 	}
-	queries.Wait()
+	_ = queries.Wait() // No query returns an error.
+	timings := []workerTiming{}
+	for index, steps := range answers {
+		if index < len(logged) || len(steps) > 0 {
+			name := p.formatWorker(p.config.Manifest.GetLatest().Epoch, endpoints[index].Worker)
+			timings = append(timings, workerTiming{Worker: name, Timing: computeTiming(steps), steps: steps})
+		}
+	}
 	return timings
+}
+
+// listRelayVoters returns the owner of each vote that one of workers received as a relay, in the order of arrival.
+func listRelayVoters(workers []workerTiming) (voters []record.Owner) {
+	var steps []jobtrace.Event
+	for _, worker := range workers {
+		steps = append(steps, worker.steps...)
+	}
+	slices.SortStableFunc(steps, func(a, b jobtrace.Event) int { return a.Time.Compare(b.Time) })
+	for _, step := range steps {
+		if step.Kind == jobtrace.VoteReceived {
+			voters = append(voters, record.Owner(step.Value))
+		}
+	}
+	return voters
 }

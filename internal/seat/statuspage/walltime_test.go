@@ -108,6 +108,9 @@ func TestExtensionCauses(t *testing.T) {
 		"a relay got the late vote":  {[]record.ExtensionReason{overdue}, map[record.Owner]uint64{1: 11, 2: 11, 3: 11}, "[[1]]", 5, []record.Owner{3, 2, 1}},
 		"the replacement is late":    {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 3: 6, 5: 21}, "[[2] [4]]", 0, nil},
 		"two declines in some order": {[]record.ExtensionReason{declined, declined}, map[record.Owner]uint64{1: 21, 4: 21, 5: 22}, "[[2 3] [2 3]]", 0, nil},
+		"a hedge after a stop":       {[]record.ExtensionReason{record.ReasonWorkerDown, overdue}, map[record.Owner]uint64{1: 51, 3: 51, 5: 70}, "[[2] [2]]", 50, nil},
+		"two hedges for one run":     {[]record.ExtensionReason{overdue, overdue}, map[record.Owner]uint64{1: 5, 2: 72, 3: 6, 4: 71, 5: 70}, "[[2] [2]]", 50, nil},
+		"a hedge after a decline":    {[]record.ExtensionReason{declined, overdue}, map[record.Owner]uint64{1: 51, 4: 60, 5: 70}, "[[2 3] [2 3]]", 50, nil},
 		"nobody waits for a shadow":  {[]record.ExtensionReason{shadow, overdue}, map[record.Owner]uint64{1: 15, 3: 16}, "[[] [2]]", 0, nil},
 	} {
 		job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Request: record.Request{CostMs: test.costMs}, Replicas: listEndpoints(1, 2, 3)}, Inclusion: newInclusion(0)}}

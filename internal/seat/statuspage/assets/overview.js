@@ -9,7 +9,8 @@ import { createBadge, createElement, createTable, formatNumber, formatTime, setC
  *   slots: number, contracted_slots: number, open_runs: string, open_jobs: string, evidence_count: string,
  *   standing: Standing[]}} Owner
  * @typedef {{consortium_id: string, seat: string, ready: boolean, phase: string, waiting_for: string[],
- *   height: string, round: string, missing_heights: string, owners: Owner[]}} Status
+ *   height: string, round: string, missing_heights: string, owners: Owner[],
+ *   worker_links: {worker: string, state: string}[]}} Status
  * @typedef {{kind: string, accused: string, height: number, time_ms: number, job_key?: string}} Evidence
  * @typedef {{count: number, longest_ms: number, age_ms: number, ongoing: boolean}} Delays
  * @typedef {{consortium: string, status: Status, delays: Delays[], history: import("./chart.js").Point[],
@@ -20,6 +21,8 @@ import { createBadge, createElement, createTable, formatNumber, formatTime, setC
 const MAX_NORMAL_LAG_ROUNDS = 100;
 /** A seat with this many recent delays stutters. */
 const MIN_STUTTER_COUNT = 3;
+/** After this long without a delay, a stutter is in the past. */
+const MAX_STUTTER_AGE_MS = 15_000;
 const QUORUM = 5;
 const VOTE_QUORUM = 3;
 
@@ -30,7 +33,7 @@ export function showOverview({ consortium, status, delays, history, evidence, ev
   setContent("identity", identity, createPhaseBadge(status));
   setContent("consortium-id", `Consortium ID ${status.consortium_id}`);
   const warnings = status.owners.flatMap((owner, index) => describeStutter(owner, delays[index]));
-  setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)), ...warnings);
+  setContent("banners", ...listProblems(status).map((problem) => createElement("p.banner", problem)), ...describeDownWorkers(status), ...warnings);
   drawCharts(history);
   const headings = ["Owner", "Seat", "Runs / slots", "Lag, rounds", "Delays in 5 minutes", "Workers up", "Contracted slots", "Its devices' open jobs", "Evidence"];
   setContent("owners", createTable(headings, status.owners.map((owner, index) => createOwnerRow(owner, delays[index], status.seat))));
@@ -62,12 +65,24 @@ function isLagging({ connected, lag_rounds }) {
   return connected && Number(lag_rounds) > MAX_NORMAL_LAG_ROUNDS;
 }
 
+/** @param {Delays} delays */
+function getStutterVerb({ ongoing, age_ms }) {
+  return ongoing || age_ms < MAX_STUTTER_AGE_MS ? "stutters" : "has stuttered";
+}
+
+/** @param {Status} status */
+function describeDownWorkers({ seat, worker_links }) {
+  const names = worker_links.filter((link) => link.state === "down").map((link) => `${seat}/${link.worker}`);
+  return names.length > 0 ? [createElement("p.banner.warning", `This owner's workers that are down: ${names.join(", ")}.`)] : [];
+}
+
 /**
  * @param {Owner} owner
  * @param {Delays} delays
  */
-function describeStutter({ name }, { count, longest_ms }) {
-  const text = `The seat of ${name} stutters: it fell behind ${count} times in the last 5 minutes, for up to ${formatNumber(longest_ms)} ms.`;
+function describeStutter({ name }, delays) {
+  const { count, longest_ms } = delays;
+  const text = `The seat of ${name} ${getStutterVerb(delays)}: it fell behind ${count} times in the last 5 minutes, for up to ${formatNumber(longest_ms)} ms.`;
   return count >= MIN_STUTTER_COUNT ? [createElement("p.banner.warning", text)] : [];
 }
 
@@ -150,10 +165,11 @@ function createOwnerRow(owner, delays, ownName) {
  * @param {Delays} delays
  * @param {string} ownName
  */
-function createSeatBadge(owner, { count, ongoing }, ownName) {
+function createSeatBadge(owner, delays, ownName) {
+  const { count, ongoing } = delays;
   if (!owner.connected) return createBadge("bad", "disconnected");
   const prefix = owner.name === ownName ? "this seat " : "";
-  if (count >= MIN_STUTTER_COUNT) return createBadge("warning", `${prefix}stutters`);
+  if (count >= MIN_STUTTER_COUNT) return createBadge("warning", `${prefix}${getStutterVerb(delays)}`);
   if (ongoing || isLagging(owner)) return createBadge("warning", `${prefix}lags`);
   if (count > 0) return createBadge("warning", `${prefix}has lagged`);
   return createBadge("good", prefix.trim() || "connected");

@@ -6,7 +6,8 @@ import { createBadge, createElement, createTable, escapeUnprintable, fetchJSON, 
  *   output?: string}} JobEvent
  * @typedef {{job_id: string, kernel: string, kernel_version: number, cost_ms: number, parameters: string, input_bytes: number,
  *   input_sha256: string, reference: string, time_ms: number, events: JobEvent[], incomplete: boolean, relay: string,
- *   wait_ms: number | null, estimated: boolean, own_workers: {worker: string, timing: Timing | null}[]}} Timeline
+ *   wait_ms: number | null, estimated: boolean, own_workers: {worker: string, timing: Timing | null}[],
+ *   outages: {worker: string, start_ms: number, end_ms: number}[]}} Timeline
  * @typedef {{input_ms: number, queue_ms: number, compute_ms: number, finished_stage_count: number}} Timing
  * @typedef {{job_id: string, label: string, time_ms: number}} RecentJob
  * @typedef {RecentJob & {cost_ms: number, since_capture_ms: number, since_assignment_ms: number}} SlowJob
@@ -68,14 +69,18 @@ export async function lookUpJob(evidenceKey) {
   if (!tokenField.reportValidity()) return;
   const lookupNumber = ++lookupCount;
   const jobID = jobIDField.value.trim();
+  if (evidenceKey) jobIDField.value = "";
   setContent("timeline", createElement("p", "Waiting for the seat."));
   try {
+    const token = tokenField.value.trim();
+    if (/[^ -~]/.test(token)) throw new Error("The token is malformed: it has a character outside printable ASCII, such as a curly quote.");
     const isList = jobID === "" && !evidenceKey;
     const path = isList ? "page/jobs" : `page/timeline?${new URLSearchParams(evidenceKey ? { evidence: evidenceKey } : { job_id: jobID })}`;
-    const answer = await fetchJSON(path, { Authorization: `Bearer ${tokenField.value.trim()}` });
+    const answer = await fetchJSON(path, { Authorization: `Bearer ${token}` });
     if (lookupNumber !== lookupCount) return;
     if (isList) showRecentJobs(/** @type {JobLists} */ (answer));
     else showTimeline(/** @type {Timeline} */ (answer));
+    if (evidenceKey) jobIDField.value = /** @type {Timeline} */ (answer).job_id;
   } catch (error) {
     if (lookupNumber !== lookupCount) return;
     setContent("recent-jobs");
@@ -105,7 +110,8 @@ function showRecentJobs({ slowest, newest }) {
   const slowestPart = [createElement("h3", "Slowest in 5 minutes, beyond their cost"), createElement("div.scroll.slowest", table)];
   const newestPart = [createElement("h3", "Newest of each kind"), createElement("div.newest", ...newest.map(createJobButton))];
   setContent("recent-jobs", ...(slowest.length > 0 ? slowestPart : []), ...(newest.length > 0 ? newestPart : []));
-  setContent("timeline", newest.length > 0 ? "" : createElement("p", "No recent job is readable with this token."));
+  const emptyNote = "The token is valid, but this seat has seen no job of the owners that it opens since it started. Enter an ID to read an earlier job.";
+  setContent("timeline", newest.length > 0 ? "" : createElement("p", emptyNote));
 }
 
 /** @param {Timeline} timeline */
@@ -150,11 +156,14 @@ function describeWait({ events, wait_ms, estimated }) {
 }
 
 /** @param {Timeline} timeline */
-function describeTimings({ own_workers, relay }) {
+function describeTimings({ own_workers, relay, outages }) {
+  const outageNotes = outages.map(({ worker, start_ms, end_ms }) =>
+    createElement("p.outage", `Around this job, ${worker} was down from ${formatTime(start_ms)} to ${formatTime(end_ms)}.`),
+  );
   const rows = own_workers.map(({ worker, timing }) => [worker === relay ? `${worker} (relay)` : worker, ...formatStages(timing)]);
   const table = createElement("div.scroll", createTable(["This owner's worker", "Upload", "Queue", "Compute"], rows));
   const note = "Only this seat's own workers report their steps, for about their newest 20,000 tasks.";
-  return [rows.length > 0 ? table : "", createElement("p.note", note)];
+  return [rows.length > 0 ? table : "", ...outageNotes, createElement("p.note", note)];
 }
 
 /** @param {Timing | null} timing */
