@@ -29,7 +29,7 @@ func (w *WorkerState) Code(c *codec.Codec) {
 // DirectoryUpdate brings the receiver's copy of one seat's state to TimeMs. A seat sends one after each change, and with each Clock.
 type DirectoryUpdate struct {
 	TimeMs uint64
-	// IsFirst marks the first update of a connection, which has all workers. A later one has those that have changed.
+	// IsFirst marks an update that replaces all workers, such as the first of a connection. Any other has those that have changed.
 	IsFirst bool
 	Workers []WorkerState
 	// Catalog is nil if it has not changed.

@@ -135,9 +135,12 @@ func describeWorkers(workers []scheduler.Worker, contractedSlots uint64) []relay
 	return states
 }
 
-// buildUpdate returns what d adds to earlier, which may be nil.
+// buildUpdate returns what d adds to earlier, which may be nil. If an owner's list has shrunk, as in a replacement, it returns all of d.
 func (d *directory) buildUpdate(earlier *directory) *relayprotocol.DirectoryUpdate {
 	update := &relayprotocol.DirectoryUpdate{IsFirst: earlier == nil}
+	for owner, workers := range d.workers {
+		update.IsFirst = update.IsFirst || len(workers) < len(earlier.workers[owner])
+	}
 	if update.IsFirst {
 		earlier = new(directory)
 	}

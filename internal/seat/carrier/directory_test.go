@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
 	"github.com/kaldmark-port/tallyport/internal/testconsortium"
@@ -54,4 +55,30 @@ func TestLinkFromAPauseOfTheLogGetsTheClockAgain(t *testing.T) {
 	state.Apply(scheduler.Commit{Height: 2, ClockMs: pauseMs})
 	c.FollowState()
 	require.EqualValues(t, pauseMs, clock.reading.TimeMs)
+}
+
+// The replacement of an owner shortens its list of workers.
+func TestWorkerForgetsTheWorkersOfAReplacedOwner(t *testing.T) {
+	const replaced = record.Owner(6)
+	for name, seats := range map[string][]record.Owner{"own seat": {0}, "rival seats": {1, 2, 3}} {
+		worker, now := relay.New(0, record.PublicKey{1}, nil, nil), time.Duration(0)
+		var earlier *directory
+		for _, workerCount := range []int{3, 1, 0, 2} {
+			current := new(directory)
+			for index := range workerCount {
+				endpoint := record.Endpoint{Worker: record.WorkerID{Owner: replaced, Index: uint16(index)}, TLSKey: record.PublicKey{byte(workerCount), byte(index)}}
+				current.workers[replaced] = append(current.workers[replaced], relayprotocol.WorkerState{Endpoint: endpoint, Slots: 1})
+			}
+			update := current.buildUpdate(earlier)
+			now, earlier = now+time.Second, current
+			update.TimeMs = uint64(now.Milliseconds())
+			for _, seat := range seats {
+				worker.HandleDirectoryMessage(now, seat, update)
+			}
+			for index := range 3 {
+				isListed := worker.Directory.FindWorker(record.WorkerID{Owner: replaced, Index: uint16(index)}) != nil
+				require.Equal(t, index < workerCount, isListed, "%s: index %d of %d workers", name, index, workerCount)
+			}
+		}
+	}
 }
