@@ -129,6 +129,7 @@ func (p *poll[T]) startCalls(ctx context.Context, c *Client, calls *sync.WaitGro
 		preferences[seat], endPreference[seat] = context.WithCancel(unanswered)
 	}
 	calls.Go(func() {
+		var timeout time.Duration // It is determined once, so that a second silent seat costs no more than the first.
 		extraDelay, downloadBudget := p.extraHedgeDelay, maxDownloadTime
 		for index, seat := range p.seats {
 			if ctx.Err() != nil {
@@ -136,10 +137,17 @@ func (p *poll[T]) startCalls(ctx context.Context, c *Client, calls *sync.WaitGro
 			}
 			initialBytes := c.receivedBytes[seat].Load()
 			calls.Go(func() { p.repeatCalls(ctx, c, seat, arrivals) })
-			if p.prefersFirstSeat && index < record.VoteQuorum {
-				downloadBudget -= c.waitForPreferredSeat(preferences[seat], seat, initialBytes, extraDelay, downloadBudget)
-				extraDelay = 0
+			if !p.prefersFirstSeat || index >= record.VoteQuorum {
+				continue
+			} else if timeout == 0 {
+				// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
+				if _, err := c.waitForEpochPoll(preferences[seat]); err != nil {
+					continue
+				}
+				timeout = c.getSeatTimeout()
 			}
+			downloadBudget -= c.waitForPreferredSeat(preferences[seat], seat, initialBytes, timeout+extraDelay, downloadBudget)
+			extraDelay = 0
 		}
 	})
 	return func(arrived reply[T]) {
@@ -151,12 +159,8 @@ func (p *poll[T]) startCalls(ctx context.Context, c *Client, calls *sync.WaitGro
 
 // waitForPreferredSeat returns once ctx ends or the next seat is due, whose copy of a long response would share the link.
 // It returns the part of downloadBudget by which the bytes from seat have extended the timeout.
-func (c *Client) waitForPreferredSeat(ctx context.Context, seat record.Owner, receivedBytes int64, extraDelay, downloadBudget time.Duration) (extension time.Duration) {
-	// No answer is usable before the poll for the epoch, whose handshakes fill a slow link and measure the round trip.
-	if _, err := c.waitForEpochPoll(ctx); err != nil {
-		return 0
-	}
-	for delay := c.getSeatTimeout() + extraDelay; delay > 0 && precisetimer.SleepUnlessCanceled(ctx, delay); extension += delay {
+func (c *Client) waitForPreferredSeat(ctx context.Context, seat record.Owner, receivedBytes int64, timeout, downloadBudget time.Duration) (extension time.Duration) {
+	for delay := timeout; delay > 0 && precisetimer.SleepUnlessCanceled(ctx, delay); extension += delay {
 		previousBytes := receivedBytes
 		receivedBytes = c.receivedBytes[seat].Load()
 		delay = min(time.Duration(receivedBytes-previousBytes)*(time.Second/minDownloadRate), maxDownloadPause, downloadBudget-extension)
