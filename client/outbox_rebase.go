@@ -16,6 +16,8 @@ const (
 	// rebaseTimeout bounds the first search for the newest head after a conflict, and maxRebaseTimeout a repeated one.
 	rebaseTimeout    = 3 * time.Second
 	maxRebaseTimeout = 4 * rebaseTimeout
+	// relayFallbackTime covers the refusals or the stall of a relay, after which a request goes to the seats.
+	relayFallbackTime = 10 * time.Second
 )
 
 // recordSubmission precedes each transmission of an unacked request. The caller holds the shard's mutex.
@@ -30,7 +32,11 @@ func (h *Handle) recordSubmission() {
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.stopSending()
-	if h.isArchived() && time.Since(h.sentAt) < d.shard.client.getNewJobTime() {
+	newJobTime := d.shard.client.getNewJobTime()
+	if h.pinned {
+		newJobTime += relayFallbackTime // A gateway sends each device's first job without its head, so an archived ID is common.
+	}
+	if h.isArchived() && time.Since(h.sentAt) < newJobTime {
 		h.sentAt = time.Time{} // The ID was archived before this request could run.
 	}
 	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), sentAt: h.sentAt}

@@ -12,7 +12,11 @@ Found by a model that wrote none of the code.
 
 The same holds for the request of an earlier call that was denied, which the SDK keeps sending until the device is enrolled.
 
-**Not covered.** By reading, a gateway forgets such a denied request at a restart. It would run again if it was logged in the seconds before the gateway's next attempt, and pruned while the gateway was down. This was not reproduced.
+**What failed.** With TB4's 2 s, a gateway with a new store failed the first job of a used device in `TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed`: its request reached the seats only after 6 s at the relays.
+So for `Resubmit`, a denial within 12 s and 28 round trips of the first transmission still counts as another writer's job.
+
+**Not covered.** A job still runs twice if, within that time, it loses its ack, another writer moves the head, and five seats prune both. With one writer, the digest decides at any time.
+By reading, a gateway forgets such a denied request at a restart. It would run again if it was logged in the seconds before the gateway's next attempt, and pruned while the gateway was down. This was not reproduced.
 
 **Test.** `TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne` and `TestResubmitRecognizesTheArchivedRequestOfADeniedCall`. They cover the SDK. The gateway's condition was checked only with the tester's script.
 

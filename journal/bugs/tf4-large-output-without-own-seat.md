@@ -13,4 +13,4 @@ This does not help the search, which needs the lists of five seats.
 
 **Test.** `TestLargeOutputIsReadOnASlowLinkWithoutTheOwnersSeat`, with one and two seats down or paused.
 
-**Cost.** If the first two seats are silent, a read takes one more timeout. If the first fails, an answer that needs five seats takes one more call.
+**Cost.** If the first two seats are silent, a read takes one more timeout. That is determined once: a new one for each seat added 10 s at a round trip of 2 s. If the first fails, an answer that needs five seats takes one more call.
