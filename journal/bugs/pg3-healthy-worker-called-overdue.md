@@ -1,6 +1,6 @@
 # PG3: a timeline called a healthy worker overdue
 
-State: fixed
+State: partly fixed
 
 Found by a model that wrote none of the code. With jobs of 1,000 ms and one paused worker, timelines blamed its replacement 12 to 32 ms after that was added.
 
@@ -9,7 +9,8 @@ A rerun showed a second case: when the relay is paused, its replicas' votes wait
 
 **Fix.** A run that was added less than the job's cost ago is blamed only if no other fits, and a replaced replica that is still silent can be the cause again. If the relay was down, the page names it.
 
-**Limit.** The record still names no cause. A relay's pause that no sample shows, and a hedge that a relay adds at once for an owner that it doubts, are attributed to the replicas that had not voted.
+**Still open.** The record still names no cause. A relay's pause that no sample shows, and a hedge that a relay adds at once for an owner that it doubts, are attributed to the replicas that had not voted.
+The votes do not distinguish that hedge from one for a late input, so a fix needs the relay to record its reason. `TestHedgeForADoubtfulOwnerBlamesNoTimelyReplica` is expected to fail.
 
 **Tests.** `TestExtensionCauses`, `TestStoppedRelayIsTheCauseOfOverdueRuns`.
 

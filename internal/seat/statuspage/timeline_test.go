@@ -3,6 +3,7 @@ package statuspage
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/jobtrace"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/ledger"
 	"github.com/kaldmark-port/tallyport/internal/payload"
 	"github.com/kaldmark-port/tallyport/internal/scheduler"
@@ -121,4 +123,24 @@ func TestStoppedRelayIsTheCauseOfOverdueRuns(t *testing.T) {
 		extension := &record.Proven[*record.Extension]{Record: &record.Extension{Reason: record.ReasonOverdue}, Inclusion: newInclusion(wallTimeMs)}
 		require.Equal(t, expected, f.describeCauses(job, extension, []record.WorkerID{{Owner: 5}}), "extension at %d ms", wallTimeMs)
 	}
+}
+
+// A relay hedges at once for a doubtful owner, with the reason "overdue". The record does not say so, or name that owner.
+func TestHedgeForADoubtfulOwnerBlamesNoTimelyReplica(t *testing.T) {
+	newInclusion := func(clockMs uint64) record.Inclusion {
+		return record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{Height: clockMs, ClockMs: clockMs}}}
+	}
+	job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Request: record.Request{CostMs: 1000}}, Inclusion: newInclusion(0)}, Certificate: new(record.Certificate)}
+	job.Certificate.Outcome.Record = &record.Outcome{Status: record.StatusCertified}
+	job.Extensions = []record.Proven[*record.Extension]{{Record: &record.Extension{Reason: record.ReasonOverdue, Replicas: make([]record.Endpoint, 1)}, Inclusion: newInclusion(40)}}
+	var votes []loggedVote
+	for _, owner := range []record.Owner{1, 2, 3} {
+		job.Ack.Record.Replicas = append(job.Ack.Record.Replicas, record.Endpoint{Worker: record.WorkerID{Owner: owner}})
+		votes = append(votes, loggedVote{Vote: record.Vote{Worker: record.WorkerID{Owner: owner}}, inclusion: newInclusion(1000)})
+	}
+	var violation error
+	if causes := findExtensionCauses(job, votes, []record.Owner{1, 2, 3})[0]; len(causes) > 0 {
+		violation = fmt.Errorf("the causes are %v, although every replica voted within the cost", causes)
+	}
+	knownbug.ExpectFailure(t, "PG3", violation)
 }
