@@ -100,20 +100,23 @@ func (t *incomingTransfer) estimateQueuedBytes(now time.Duration) float64 {
 }
 
 // estimateWait returns how much later than on an idle link the input of request would arrive. isFull is whether the transfers of its
-// owner, at that owner's share among the active ones, need over maxLinkWait. While all transfers are quick it is false, since the capacity may
-// then be far above the highest rate so far.
+// owner, at that owner's share among the active ones, need over maxLinkWait. That takes a slow transfer of that owner, or of more owners than can lie.
+// Without one, the capacity may be far above the highest rate so far.
 func (m *linkMeter) estimateWait(now time.Duration, request *record.Request, directory *Directory) (wait time.Duration, isFull bool) {
 	m.advanceTo(now)
 	var totalBytes, ownBytes, totalShare float64
 	owner, inputBytes := request.JobID.Device.Owner, float64(request.InputBytes)
-	hasQueue := false
+	var hasSlowTransfer [record.OwnerCount]bool
 	for _, transfer := range m.transfers {
-		hasQueue = hasQueue || transfer.receivedBytes > 0 && now-transfer.startedAt > quickSendDelay
+		if transfer.receivedBytes > 0 && now-transfer.startedAt > quickSendDelay {
+			hasSlowTransfer[transfer.owner] = true
+		}
 		queuedBytes := transfer.estimateQueuedBytes(now)
 		if totalBytes += queuedBytes; transfer.owner == owner {
 			ownBytes += queuedBytes
 		}
 	}
+	hasQueue := hasSlowTransfer[owner] || countTrue(hasSlowTransfer[:]) > record.MaxFaultyOwners
 	getShare := func(owner record.Owner) float64 { return float64(max(directory.GetPriority(owner).Share, 1)) }
 	for other := range record.Owner(record.OwnerCount) {
 		if other == owner || now < m.activeUntil[other] {

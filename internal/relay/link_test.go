@@ -183,3 +183,17 @@ func TestBurstDoesNotFillAnUnmeasuredLink(t *testing.T) {
 		r.startInput(1, 5_000_000, testLinkBytesPerMs)
 	}
 }
+
+// Any sender can stall its transfer, so those of two owners prove no queue.
+func TestSlowTransfersOfTwoRivalsDoNotFillTheLink(t *testing.T) {
+	for rivalCount, expected := range map[int]relayprotocol.Verdict{2: relayprotocol.Accepted, 3: relayprotocol.LinkFull} {
+		r := newLinkTest(t)
+		for rival := range rivalCount {
+			r.startInput(record.Owner(2+rival), 1_000_000, 1)
+		}
+		r.now += 200 * time.Millisecond
+		r.startInput(1, 100*testLinkBytesPerMs, testLinkBytesPerMs)
+		_, reply := r.offerInput(1, largeInputBytes)
+		require.Equal(t, expected, reply.Verdict)
+	}
+}
