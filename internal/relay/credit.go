@@ -99,7 +99,7 @@ func (p *Replica) StartExecution(requestDigest record.Digest) Execution {
 	return Execution{known}
 }
 
-// FinishExecution reports that the kernel has returned, with or without an output. runTime excludes its suspensions.
+// FinishExecution reports that the kernel has returned, with or without an output. runTime excludes its suspensions and the worker's pauses.
 func (p *Replica) FinishExecution(execution Execution, runTime time.Duration) {
 	known := execution.run
 	if known == nil {

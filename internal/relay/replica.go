@@ -270,6 +270,13 @@ func (p *Replica) HandleTask(now time.Duration, request *record.Request, request
 	}
 }
 
+// HandleWithdrawal reports that the worker stops the job's run, which the own seat no longer lists. A further offer needs credit again.
+func (p *Replica) HandleWithdrawal(now time.Duration, requestDigest record.Digest) {
+	if known := p.byDigest[requestDigest]; known != nil && known.listedAt != 0 && known.vote == nil {
+		p.HandleEnd(now, requestDigest)
+	}
+}
+
 // HandleConfirmation is HandleTask for a run whose task the own seat has yet to send.
 func (p *Replica) HandleConfirmation(now time.Duration, requestDigest record.Digest) {
 	if known := p.byDigest[requestDigest]; known != nil {

@@ -12,9 +12,11 @@ import (
 const (
 	// hangTimeout is the wait for worker.mutex from which the worker counts as hung.
 	hangTimeout = time.Second
-	// exitTimeout bounds the drain and the stop together.
+	// exitTimeout bounds the drain and the stop together, without the writing of the kept inputs.
 	exitTimeout = drainTimeout + time.Second
 )
+
+var errExitTimeout = fmt.Errorf("the worker has not stopped within %v", exitTimeout)
 
 // hangDetector tells whether target can be locked. However long that is held, at most one goroutine waits for it.
 type hangDetector struct {
@@ -61,7 +63,7 @@ func (d *hangDetector) awaitLock() bool {
 	}
 }
 
-// runWithExitTimeout returns the result of run, or an error once ctx has been done for exitTimeout.
+// runWithExitTimeout returns the result of run, or errExitTimeout once ctx has been done for exitTimeout.
 func runWithExitTimeout(ctx context.Context, run func() error) error {
 	result := make(chan error, 1)
 	go func() { result <- run() }()
@@ -74,6 +76,6 @@ func runWithExitTimeout(ctx context.Context, run func() error) error {
 	case err := <-result:
 		return err
 	case <-time.After(exitTimeout):
-		return fmt.Errorf("the worker has not stopped within %v", exitTimeout)
+		return errExitTimeout
 	}
 }

@@ -12,9 +12,9 @@ type heartbeat struct {
 	isScheduled bool
 }
 
-// scheduleHeartbeatLocked keeps one timer running while the worker has tasks or unsent arrivals.
+// scheduleHeartbeatLocked keeps one timer running while the worker has tasks, active runs or unsent arrivals.
 func (w *worker) scheduleHeartbeatLocked() {
-	if w.heartbeat.isScheduled || len(w.tasks)+len(w.heartbeat.next.Arrivals) == 0 {
+	if w.heartbeat.isScheduled || len(w.tasks)+len(w.heartbeat.next.Arrivals) == 0 && w.Counters.activeRuns.Load() == 0 {
 		return
 	}
 	w.heartbeat.isScheduled = true
@@ -23,6 +23,7 @@ func (w *worker) scheduleHeartbeatLocked() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.heartbeat.isScheduled = false
+		w.advanceRunClockLocked()
 		w.replica.RecordTimerDelay(time.Since(dueAt))
 		for _, t := range w.tasks {
 			w.reportInputLocked(t)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
+	"github.com/kaldmark-port/tallyport/manifest"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -39,29 +40,28 @@ type overrunWatch struct {
 	isOverrun, isDeferred bool
 }
 
-// startOverrunWatch returns the context for the run of t once that may start, or ctx has ended.
-func (w *worker) startOverrunWatch(ctx context.Context, t *task) context.Context {
-	request := GetRequest(ctx)
-	entry := w.kernels.FindOffer(request.Kernel, request.KernelVersion)
+// startOverrunWatch returns the context for the run of t once that may start, or the error of ctx. entry is nil for a built-in kernel.
+func (w *worker) startOverrunWatch(ctx context.Context, t *task, entry *manifest.Kernel) (context.Context, error) {
 	if entry == nil {
-		return ctx
+		return ctx, nil
 	}
+	request := GetRequest(ctx)
 	cost := time.Duration(request.CostMs+entry.ComputeInputCostMs(request.InputBytes)) * time.Millisecond
 	watch := &overrunWatch{kernelDigest: entry.Digest, allowedTime: 2 * cost}
 	for work.Yield(ctx) == nil {
 		if w.admitRun(ctx, t, watch, watch.allowedTime+overrunGrace) {
-			break
+			return userkernel.WithObserver(ctx, &watch.observer), nil
 		}
 	}
-	return userkernel.WithObserver(ctx, &watch.observer)
+	return nil, ctx.Err()
 }
 
-// admitRun starts the timer of watch, or else leaves the run suspended and reports false.
+// admitRun starts the execution and the timer of watch, or else leaves the run suspended or canceled and reports false.
 func (w *worker) admitRun(ctx context.Context, t *task, watch *overrunWatch, limit time.Duration) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.overrunWatches[t] = watch
-	if t.state == runSuspended {
+	if t.state == runSuspended || ctx.Err() != nil {
 		return false
 	}
 	count := w.overrunCounts[watch.kernelDigest]
@@ -71,6 +71,7 @@ func (w *worker) admitRun(ctx context.Context, t *task, watch *overrunWatch, lim
 		w.startRunsLocked()
 		return false
 	}
+	t.execution = w.replica.StartExecution(t.RequestDigest)
 	watch.dueTime, watch.timer = time.Now().Add(limit), time.AfterFunc(limit, func() { w.checkOverrun(ctx, t, watch) })
 	return true
 }

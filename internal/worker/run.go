@@ -12,8 +12,10 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
 	"github.com/kaldmark-port/tallyport/internal/payload"
+	"github.com/kaldmark-port/tallyport/internal/relay"
 	"github.com/kaldmark-port/tallyport/internal/upload"
 	"github.com/kaldmark-port/tallyport/internal/userkernel"
+	"github.com/kaldmark-port/tallyport/internal/worker/seatlink"
 	"github.com/kaldmark-port/tallyport/internal/worker/slots"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -53,6 +55,17 @@ func (w *worker) newEntry(t *task) slots.Entry[*task] {
 
 func (w *worker) getUptime() time.Duration { return time.Since(w.startedAt) }
 
+// runClock is the uptime without the worker's own pauses, for which no owner must pay. It is guarded by worker.mutex.
+type runClock struct{ elapsed, advancedAt time.Duration }
+
+// advanceRunClockLocked returns the time of w.runClock. Each heartbeat calls it while a run is active, so a longer interval than maxStep is a pause.
+func (w *worker) advanceRunClockLocked() time.Duration {
+	const maxStep = 3 * seatlink.HeartbeatInterval
+	now := w.getUptime()
+	w.runClock = runClock{w.runClock.elapsed + min(now-w.runClock.advancedAt, maxStep), now}
+	return w.runClock.elapsed
+}
+
 // reviewSlotsLocked reports a change of speed, and starts the runs whose turn it is.
 func (w *worker) reviewSlotsLocked() {
 	if w.slots.UpdateSlowdown(w.getUptime()) && w.seat != nil {
@@ -82,7 +95,7 @@ func (w *worker) startRunsLocked() {
 }
 
 func (w *worker) suspendRunLocked(t *task) {
-	t.state, t.runTime = runSuspended, t.runTime+w.getUptime()-t.resumedAt
+	t.state, t.runTime = runSuspended, t.runTime+w.advanceRunClockLocked()-t.resumedAt
 	t.gate.Suspend()
 	w.Counters.suspensions.Add(1)
 	w.Counters.activeRuns.Add(-1)
@@ -91,13 +104,18 @@ func (w *worker) suspendRunLocked(t *task) {
 // startRunLocked starts or resumes the run of t, which has a slot.
 func (w *worker) startRunLocked(t *task) {
 	w.Counters.activeRuns.Add(1)
-	if t.resumedAt = w.getUptime(); t.state == runSuspended {
+	if t.resumedAt = w.advanceRunClockLocked(); t.state == runSuspended {
 		t.state = runActive
 		t.gate.Resume()
 		return
 	}
 	request, input, vote := t.Request, t.input, record.Vote{RequestDigest: t.RequestDigest, Worker: w.getWorkerID(t)}
-	t.gate, t.execution, t.runTime = work.Gate{}, w.replica.StartExecution(t.RequestDigest), 0
+	t.gate, t.execution, t.runTime = work.Gate{}, relay.Execution{}, 0
+	// A run of a user's kernel can lose its credit until admitRun has admitted it.
+	entry := w.kernels.FindOffer(request.Kernel, request.KernelVersion)
+	if entry == nil {
+		t.execution = w.replica.StartExecution(t.RequestDigest)
+	}
 	ctx, cancel := context.WithCancel(work.WithGate(context.WithValue(context.Background(), requestKey{}, request), &t.gate))
 	t.state, t.cancelRun = runActive, cancel
 	input.Retain()
@@ -106,8 +124,10 @@ func (w *worker) startRunLocked(t *task) {
 	w.runGroup.Go(func() {
 		defer cancel()
 		var signed payload.Vote
-		var err error
-		if vote.Output, err = w.runKernel(w.startOverrunWatch(ctx, t), request, input); err == nil {
+		runCtx, err := w.startOverrunWatch(ctx, t, entry)
+		if err != nil {
+			input.Release()
+		} else if vote.Output, err = w.runKernel(runCtx, request, input); err == nil {
 			signed = payload.SignVote(w.config.Manifest.ID(), w.config.Key, vote)
 		}
 		w.finishRun(ctx, t, signed, err)
@@ -151,7 +171,7 @@ func (w *worker) finishRun(ctx context.Context, t *task, vote payload.Vote, err 
 	defer w.mutex.Unlock()
 	if t.state != runSuspended {
 		w.Counters.activeRuns.Add(-1)
-		t.runTime += w.getUptime() - t.resumedAt
+		t.runTime += w.advanceRunClockLocked() - t.resumedAt
 	}
 	w.replica.FinishExecution(t.execution, t.runTime)
 	w.endOverrunWatchLocked(t)

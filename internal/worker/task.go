@@ -71,7 +71,7 @@ type task struct {
 	cancelRun context.CancelFunc // Set while the state is runActive or runSuspended.
 	gate      work.Gate
 	execution relay.Execution
-	// runTime is how long the kernel has run before resumedAt, with a slot or as an overrun.
+	// runTime is how long the kernel has run before resumedAt, with a slot or as an overrun. Both are on worker.runClock.
 	runTime, resumedAt time.Duration
 	// vote is set with runSucceeded.
 	vote payload.Vote
@@ -162,6 +162,7 @@ func (w *worker) listTaskLocked(message *seatlink.Task, inSnapshot bool) {
 	}
 	switch {
 	case !t.Runs:
+		w.replica.HandleWithdrawal(w.getRelayTime(), t.RequestDigest)
 		w.stopRunLocked(t)
 		t.pull.stop()
 	case t.state == runSucceeded && (inSnapshot || t.Assigned):

@@ -15,6 +15,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -143,6 +144,7 @@ type worker struct {
 	startedAt  time.Time
 	receptions map[*upload.Offer]*reception
 	heartbeat  heartbeat
+	runClock   runClock
 	// unchargedBytes are in buffers that only an interrupted read or a canceled run still uses.
 	unchargedBytes int64
 	// pullBudgets is indexed by device owner, and then by the pulling worker's owner.
@@ -171,8 +173,16 @@ type worker struct {
 // Run serves until ctx ends, then drains and returns nil. It returns an error only if the self-test
 // fails, it cannot listen, or it hangs. In the last case it leaves goroutines behind, and the process must exit.
 func Run(ctx context.Context, cfg *config.Worker, options Options) error {
-	w := newWorker(cfg, options)
-	return runWithExitTimeout(ctx, func() error { return w.serve(ctx) })
+	return newWorker(cfg, options).run(ctx)
+}
+
+func (w *worker) run(ctx context.Context) error {
+	err := runWithExitTimeout(ctx, func() error { return w.serve(ctx) })
+	// The kept inputs have a timeout of their own. A worker that hangs may still add some.
+	if !errors.Is(err, errExitTimeout) {
+		w.history.close()
+	}
+	return err
 }
 
 func (w *worker) serve(ctx context.Context) error {
@@ -294,7 +304,6 @@ func (w *worker) stop() {
 	w.mutex.Unlock()
 	w.node.Close()
 	w.runGroup.Wait()
-	w.history.close()
 }
 
 const (

@@ -112,6 +112,7 @@ func (w *worker) listTask(message seatlink.Task, inSnapshot bool) {
 	}
 	switch {
 	case !t.Runs:
+		w.replica.HandleWithdrawal(w.getUptime(), t.RequestDigest)
 		w.stopRun(t)
 	case t.vote != nil && (inSnapshot || t.Assigned) && !w.replica.IsVoteAtRelay(t.RequestDigest):
 		w.reportOutput(t)
