@@ -95,7 +95,12 @@ func TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped(t *testing.T) {
 					})
 					jobs = append(jobs, f.startJob(device, f.newJob()))
 				}
-				time.AfterFunc(5*time.Second, func() { f.setWorkerLinks(deviceapitest.Link{}) })
+				// Once jobs end, a sender whose own has ended passes the role on, and the next one reads the input too.
+				countWhilePaused := make(chan int32, 1)
+				time.AfterFunc(5*time.Second, func() {
+					countWhilePaused <- readCount.Load()
+					f.setWorkerLinks(deviceapitest.Link{})
+				})
 				if expectedCount > 0 {
 					blockOnce := sync.OnceFunc(func() { time.Sleep(5 * time.Second) })
 					hookFileSystem(first, func(string, string) error {
@@ -105,8 +110,7 @@ func TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped(t *testing.T) {
 					_, err := first.ListOpenJobs()
 					require.NoError(t, err)
 				}
-				time.Sleep(4 * time.Second)
-				require.EqualValues(t, expectedCount, readCount.Load())
+				require.EqualValues(t, expectedCount, <-countWhilePaused)
 				f.finishLoad(jobs)
 			})
 		})
