@@ -125,10 +125,11 @@ func TestSlowStructuresAreCharged(t *testing.T) {
 	}
 	require.Greater(t, countUnits(encodeGrayPNG(1000, 1000, encodeChunk("tRNS", []byte{0, 0})))-countUnits(encodeGrayPNG(1000, 1000)), int64(work.UnitsPerMs))
 	require.Greater(t, countUnits(encodeGrayPNG(8, 8, bytes.Repeat(encodeChunk("paDd", []byte{0}), 10_000))), int64(5*work.UnitsPerMs))
-	ycbcr := readFixture(t, "../selftest/decode/ycbcr-421111.jpg")
+	// For a million pixels, this file's fallback decoder adds 14 ms and the conversion 15 ms. Only their sum raises the charge.
+	ycbcr := readFixture(t, "../selftest/decode/ycbcr-411111-separate-scans-restart.jpg")
 	binary.BigEndian.PutUint32(ycbcr[bytes.Index(ycbcr, []byte("\xff\xc0"))+5:], 1000<<16|1000)
 	adobeRGB := slices.Concat(ycbcr[:2], []byte("\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"), ycbcr[2:])
-	require.GreaterOrEqual(t, 3*countUnits(adobeRGB), countUnits(ycbcr)+15*work.UnitsPerMs)
+	require.Greater(t, 3*countUnits(adobeRGB), countUnits(ycbcr)+(14+15)*work.UnitsPerMs)
 	// With a scan of one chroma component alone, the conversion would be most of the work.
 	_, err := raster.Inspect(append(adobeRGB[:bytes.Index(adobeRGB, []byte("\xff\xda"))], "\xff\xda\x00\x08\x01\x02\x00\x00\x3f\x00\xff\xd9"...))
 	requireRejection(t, err, work.CodeInvalidInput, "truncated")
