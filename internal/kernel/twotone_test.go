@@ -1,13 +1,16 @@
 package kernel_test
 
 import (
+	"fmt"
 	"image"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
 
 // repaint gives the characters before or from the selected one, and marginCells around them, other luminances.
@@ -101,4 +104,76 @@ func TestInvertedCharacterInTwoPiecesIsNotDropped(t *testing.T) {
 		}
 	}
 	require.Empty(t, readPlate(t, sample.EncodePNG(picture)).Text)
+}
+
+// drawRoundedPlate returns a light plate on a dark background, and the plate's bounds. The other parameters are in cells.
+func drawRoundedPlate(text string, cellSize, radius int, margin image.Point) (*image.Gray, image.Rectangle) {
+	glyphs, shift := sample.DrawPlate(text, cellSize), image.Pt(20*cellSize, 10*cellSize)
+	picture, textBox := image.NewGray(image.Rectangle{Max: glyphs.Rect.Max.Add(shift.Mul(2))}), glyphs.Rect.Inset(3*cellSize).Add(shift)
+	fillBox(picture, picture.Rect, 225)
+	copyImage(picture, glyphs, shift)
+	bounds := image.Rectangle{Min: textBox.Min.Sub(margin.Mul(cellSize)), Max: textBox.Max.Add(margin.Mul(cellSize))}
+	inner := bounds.Inset(radius * cellSize)
+	for offset := range picture.Pix {
+		x, y := offset%picture.Stride, offset/picture.Stride
+		distanceX, distanceY := max(inner.Min.X-x, x+1-inner.Max.X, 0), max(inner.Min.Y-y, y+1-inner.Max.Y, 0)
+		if distanceX*distanceX+distanceY*distanceY > radius*radius*cellSize*cellSize {
+			picture.Pix[offset] = 55
+		}
+	}
+	return picture, bounds
+}
+
+func TestPlateWithRoundedCornersIsRead(t *testing.T) {
+	t.Parallel()
+	const text = "CSQU3054383"
+	for _, geometry := range [][3]int{{2, 3, 2}, {3, 4, 2}, {3, 3, 2}, {3, 5, 2}, {3, 3, 3}, {4, 4, 3}, {5, 5, 3}} {
+		for _, cellSize := range []int{4, 6} {
+			picture, _ := drawRoundedPlate(text, cellSize, geometry[0], image.Pt(geometry[1], geometry[2]))
+			assert.Equal(t, text, readPlate(t, sample.EncodePNG(picture)).Text, "radius and margins %v, cell size %d", geometry, cellSize)
+		}
+	}
+}
+
+// drawBolts draws a light disc on each side of bounds, at distance from it.
+func drawBolts(picture *image.Gray, bounds image.Rectangle, radius, distance, y int) {
+	for offset := range picture.Pix {
+		distanceX, distanceY := max(bounds.Min.X-offset%picture.Stride, offset%picture.Stride-bounds.Max.X)-distance, offset/picture.Stride-y
+		if distanceX*distanceX+distanceY*distanceY <= radius*radius {
+			picture.Pix[offset] = 225
+		}
+	}
+}
+
+func TestPlatesOnADarkBackgroundAreRead(t *testing.T) {
+	t.Parallel()
+	for name, minPercent := range map[string]int{"rounded": 95, "bolts": 80} {
+		checkGeneratedImages(t, name, minPercent, func(t *testing.T, random *rand.Rand) (expected, actual string) {
+			p, margin := generatePlate(random), image.Pt(3+random.IntN(3), 2+random.IntN(2))
+			picture, bounds := drawRoundedPlate(p.text, p.cellSize, random.IntN(margin.Y+3), margin)
+			if name == "bolts" {
+				radius := p.cellSize/2 + random.IntN(3*p.cellSize-p.cellSize/2)
+				drawBolts(picture, bounds, radius, radius+p.cellSize+random.IntN(6*p.cellSize), bounds.Min.Y+random.IntN(bounds.Dy()))
+			}
+			p.picture, p.box = picture, image.Rectangle{}
+			return p.text, p.read(t)
+		})
+	}
+}
+
+// A light bolt as thin as a stroke resembles the remnant of an inverted character.
+func TestPlateBetweenSmallBoltsIsRead(t *testing.T) {
+	t.Parallel()
+	const text, cellSize = "CSQU3054383", 6
+	var violation error
+	for radius := cellSize / 2; radius <= cellSize; radius++ {
+		picture, bounds := drawRoundedPlate(text, cellSize, 1, image.Pt(3, 3))
+		drawBolts(picture, bounds, radius, 3*cellSize, (bounds.Min.Y+bounds.Max.Y)/2)
+		if actual := readPlate(t, sample.EncodePNG(picture)).Text; actual == "" {
+			violation = fmt.Errorf("an intact plate between bolts of radius %d is unreadable", radius)
+		} else {
+			require.Equal(t, text, actual)
+		}
+	}
+	knownbug.ExpectFailure(t, "TH5", violation)
 }

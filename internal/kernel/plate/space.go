@@ -101,6 +101,7 @@ func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance,
 	step, advance := max(1, origin.getCellSize()/2), origin.getAdvance()
 	tolerance := max(2*s.errorLimit, errorScale/10) * origin.contrast / errorScale
 	coveredWidth, blankWidth, checkedIndex := 0, 0, 0
+	var hasLeftPlate [len(spaceColumn{})]bool
 	for distance := edgeDistance; distance < maxGlyphCount*advance && blankWidth < maxGapHeights*origin.window.Dy(); distance += step {
 		offset := direction * (origin.window.Dx()/2 + distance)
 		if !s.contains(s.locateCell(origin, offset, 1)) || !s.contains(s.locateCell(origin, offset, font.Height)) {
@@ -112,8 +113,11 @@ func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance,
 		if height > tolerance && abs(base-background) <= tolerance && 3*height >= origin.contrast && !s.areSpots(origin, offset, []int{row}, base) {
 			return true
 		}
-		if distance <= maxSeparatorHeights*origin.window.Dy() && s.showsInvertedStroke(origin, offset) {
+		if distance <= maxSeparatorHeights*origin.window.Dy() && s.showsInvertedStroke(origin, offset, hasLeftPlate[:]) {
 			return true
+		}
+		for row, intensity := range column {
+			hasLeftPlate[row] = hasLeftPlate[row] || 4*(intensity-background) >= origin.contrast
 		}
 		if index := (abs(offset) + advance/2) / advance; 2*height > tolerance && index > checkedIndex {
 			if checkedIndex = index; s.showsFaintGlyph(origin.window, direction*index*advance) {
@@ -130,11 +134,13 @@ func (s *spaceScanner) continuesPastEdge(origin *glyph, direction, edgeDistance,
 }
 
 // showsInvertedStroke reports whether the column at offset crosses a stroke of the other polarity, as that of a damaged character on a panel.
-func (s *spaceScanner) showsInvertedStroke(origin *glyph, offset int) bool {
+// hasLeftPlate marks the rows that showed the panel in an earlier column. In any other row, such a ridge is the plate's own rounded or slanted end.
+func (s *spaceScanner) showsInvertedStroke(origin *glyph, offset int, hasLeftPlate []bool) bool {
 	inverted := spaceScanner{lineView: lineView{s.plane, s.class ^ (classDark | classLight), s.slope}, errorLimit: s.errorLimit}
 	column := inverted.measureColumn(origin, offset, 0)
 	row, height := column.findRidge(s.contains(s.locateCell(origin, offset, 0)), s.contains(s.locateCell(origin, offset, font.Height+1)))
-	return 2*height >= origin.contrast && !inverted.areSpots(origin, offset, []int{row}, column[row]-height)
+	return 2*height >= origin.contrast && hasLeftPlate[row] &&
+		!inverted.touchesSolidArea(origin, s.locateCell(origin, offset, row), column[row]-height/2) && !inverted.areSpots(origin, offset, []int{row}, column[row]-height)
 }
 
 // isEnclosed reports whether a frame also lies above and below origin, and not only beside it.

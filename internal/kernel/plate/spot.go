@@ -73,6 +73,22 @@ func (s *spaceScanner) measureSpot(origin *glyph, point image.Point, background 
 	return bounds, 100*s.remnantMass < 4*minRemnantAreaPercent*origin.contrast
 }
 
+// touchesSolidArea reports whether an area of minIntensity near point is thicker than any stroke, as the head of a large bolt is.
+func (v lineView) touchesSolidArea(origin *glyph, point image.Point, minIntensity int) bool {
+	const side = 7
+	step := max(1, origin.getCellSize()/2)
+	for index := range side * side {
+		center, isSolid := point.Add(image.Pt(index%side-side/2, index/side-side/2).Mul(step)), true
+		for neighbor := 0; neighbor < 9 && isSolid; neighbor++ {
+			isSolid = v.measureSquare(center.Add(image.Pt(neighbor%3-1, neighbor/3-1).Mul(3*step/2)), step) >= minIntensity
+		}
+		if isSolid {
+			return true
+		}
+	}
+	return false
+}
+
 // measurePixelPeak returns how far a single pixel of area exceeds background. The mean of a cell dilutes a sliver of a stroke.
 func (v lineView) measurePixelPeak(area image.Rectangle, background int) (peak int) {
 	const pixelSize = 1 << raster.FractionBits
