@@ -9,7 +9,7 @@ Found by a model that wrote none of the code. A wall with a cut was certified as
 **Fix.** Every bit of every coefficient of each component needs a scan, or the file is truncated. That also covers a lost scan in the middle, and a sequential file that lacks a component.
 
 Two leads in the same decoder were confirmed and fixed. A big-endian EXIF orientation of four bytes was ignored. For ONNX kernels, the chroma of a JPEG of odd size was shifted by up to a pixel.
-A third was not tried: a sequential JPEG that is cut, padded with zeros and given an end marker can decode, since zeros are valid data.
+A third became [TH4](th4-zero-filled-jpeg.md).
 
 **Test.** `TestCutJPEGWithAnEndMarkerIsReadOnlyWithAllItsPixels`, `TestProgressiveJPEGNeedsEachScan`, `TestOrientationMayHaveFourBytes` and `TestChromaStaysAlignedAtAnOddWidth`.
 

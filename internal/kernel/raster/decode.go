@@ -54,6 +54,11 @@ func (h Header) decodeImage(ctx context.Context, input []byte) (image.Image, err
 	if h.scanEnd > 0 {
 		input = endJPEG(input, h.scanEnd)
 	}
+	if h.hasZeroRun {
+		if err := verifyScans(ctx, input); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case h.format == formatPNG:
 		file, err := h.assemblePNG(ctx, input)

@@ -27,6 +27,8 @@ type Header struct {
 	decodedBytes int64
 	// needsFallbackDecoder selects jpegDecoder instead of image/jpeg.
 	needsFallbackDecoder bool
+	// hasZeroRun is set for a JPEG file that needs verifyScans.
+	hasZeroRun bool
 	// lacksEnd is set for a file without its end marker. The last scan of such a JPEG file ends at scanEnd.
 	lacksEnd bool
 	scanEnd  int

@@ -1,6 +1,7 @@
 package raster
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	unitsPerJPEGKibipixel        = 1000 // Reduction of the luminance plane.
 	unitsPerJPEGFallbackBlock    = 600  // Added for the inverse DCT of jpegDecoder.
 	unitsPerJPEGConvertedPixel   = 15   // Color conversion of RGB and CMYK files.
+	unitsPerJPEGVerifiedByte     = 60   // Added for verifyScans.
+	unitsPerJPEGVerifiedBlock    = 60   // Added for one visit by one scan in verifyScans.
 )
 
 // The accepted sampling factors, one byte per component. The lists are fixed because a new Go release
@@ -60,6 +63,8 @@ type jpegInspector struct {
 	pendingCoefficients map[byte]*[64]uint16
 	// lastScanStart is the offset of the data of the scan that leaves none pending, or 0.
 	lastScanStart int
+	// verificationUnits is the work of verifyScans.
+	verificationUnits int64
 }
 
 func inspectJPEG(input []byte) (Header, error) {
@@ -89,6 +94,9 @@ func inspectJPEG(input []byte) (Header, error) {
 	if i.header.needsFallbackDecoder = i.header.needsFallbackDecoder || i.isSubsampledCMYK; i.header.needsFallbackDecoder {
 		extraUnits += i.blockCount * unitsPerJPEGFallbackBlock
 	}
+	if i.header.hasZeroRun {
+		extraUnits += i.verificationUnits
+	}
 	i.header.DecodeUnits = work.CombineUnits(i.header.DecodeUnits, extraUnits)
 	return i.header, nil
 }
@@ -99,6 +107,8 @@ func (i *jpegInspector) inspectSegment(segment jpegSegment) error {
 		unitsPerByte = unitsPerJPEGProgressiveByte
 	}
 	i.header.DecodeUnits += int64(len(segment.preceding))*unitsPerByte + unitsPerJPEGSegment
+	i.verificationUnits += int64(len(segment.preceding)) * unitsPerJPEGVerifiedByte
+	i.header.hasZeroRun = i.header.hasZeroRun || bytes.Contains(segment.preceding, []byte(zeroRun))
 	switch segment.marker {
 	case markerBaselineFrame, markerExtendedFrame, markerProgressiveFrame:
 		i.isProgressive = segment.marker == markerProgressiveFrame
@@ -194,6 +204,7 @@ func (i *jpegInspector) inspectScan(segment []byte) error {
 	}
 	for index := range int(segment[0]) {
 		i.header.DecodeUnits += i.blockCounts[segment[1+2*index]] * unitsPerBlock
+		i.verificationUnits += i.blockCounts[segment[1+2*index]] * unitsPerJPEGVerifiedBlock
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
@@ -69,4 +70,37 @@ func TestChromaStaysAlignedAtAnOddWidth(t *testing.T) {
 		return planes[0].Row(0)[:14]
 	}
 	require.InDeltaSlice(t, decodeRow(16), decodeRow(15), 2)
+}
+
+// Both files have optimized Huffman tables, so their uniform areas are runs of zeros too.
+func TestZeroFilledJPEGIsRejected(t *testing.T) {
+	const sectorBytes = 512
+	for _, name := range []string{"optimized.jpg", "optimized-progressive.jpg"} {
+		input := readFixture(t, name)
+		end := len(input) - 2
+		expected, err := decodeInput(t, input)
+		require.NoError(t, err, name)
+		padded, err := decodeInput(t, slices.Concat(input[:end], make([]byte, sectorBytes), input[end:]))
+		require.NoError(t, err, name)
+		require.Equal(t, expected, padded)
+		for offset := bytes.Index(input, []byte("\xff\xda")); offset < end-16; offset += 23 {
+			for _, zerosEnd := range []int{min(offset+sectorBytes, end), end} {
+				damaged := slices.Clone(input)
+				clear(damaged[offset:zerosEnd])
+				if actual, err := decodeInput(t, damaged); err == nil {
+					assert.True(t, bytes.Equal(expected.Pixels, actual.Pixels), "%s with zeros from %d to %d", name, offset, zerosEnd)
+				}
+			}
+		}
+	}
+}
+
+func TestZeroPaddingIsAcceptedInEveryLayout(t *testing.T) {
+	paths, err := filepath.Glob("../selftest/decode/*.jpg")
+	require.NoError(t, err)
+	for _, path := range append(paths, "progressive.jpg", "cmyk.jpg", "mjpeg-frame.jpg") {
+		input := readFixture(t, path)
+		_, err := decodeInput(t, slices.Insert(input, len(input)-2, make([]byte, 64)...))
+		require.NoError(t, err, path)
+	}
 }

@@ -24,13 +24,13 @@ type jpegDecoder struct {
 	restartInterval int
 	isJFIF, isAdobe bool
 	adobeTransform  byte
+	// isVerifying is set by verifyScans.
+	isVerifying bool
 }
 
-// decodeJPEG decodes an input that Inspect has accepted. Errors are rejections or the error of ctx.
-func decodeJPEG(ctx context.Context, input []byte) (image.Image, error) {
-	var d jpegDecoder
+func (d *jpegDecoder) decodeScans(ctx context.Context, input []byte) error {
 	d.readSegment(jpegSegment{marker: markerHuffmanTable, body: []byte(defaultHuffmanSegment[4:])})
-	err := visitSegments(input, func(segment jpegSegment) error {
+	return visitSegments(input, func(segment jpegSegment) error {
 		if d.scan != nil {
 			if err := d.decodeScan(ctx, segment.preceding); err != nil {
 				return err
@@ -41,7 +41,12 @@ func decodeJPEG(ctx context.Context, input []byte) (image.Image, error) {
 		}
 		return nil
 	})
-	if err != nil {
+}
+
+// decodeJPEG decodes an input that Inspect has accepted. Errors are rejections or the error of ctx.
+func decodeJPEG(ctx context.Context, input []byte) (image.Image, error) {
+	var d jpegDecoder
+	if err := d.decodeScans(ctx, input); err != nil {
 		return nil, err
 	}
 	for _, component := range d.components {
@@ -112,9 +117,15 @@ func (d *jpegDecoder) readFrame(body []byte, isProgressive bool) {
 	for fields := range slices.Chunk(body[6:], 3) {
 		d.components = append(d.components, jpegComponent{id: fields[0], factors: image.Pt(int(fields[1]>>4), int(fields[1]&0xf)), quantizationID: fields[2]})
 		component, mcuCounts := &d.components[len(d.components)-1], d.countBlocks(image.Pt(1, 1))
-		component.samples = NewPlane(8*mcuCounts.X*component.factors.X, 8*mcuCounts.Y*component.factors.Y)
-		if isProgressive {
-			component.coefficients = make([]jpegBlock, len(component.samples.Pixels)/64)
+		component.samples = Plane{Width: 8 * mcuCounts.X * component.factors.X, Height: 8 * mcuCounts.Y * component.factors.Y}
+		blockCount := component.samples.Width * component.samples.Height / 64
+		if !d.isVerifying {
+			component.samples.Pixels = make([]uint8, 64*blockCount)
+		}
+		if isProgressive && d.isVerifying {
+			component.nonzeroMasks = make([]uint64, blockCount)
+		} else if isProgressive {
+			component.coefficients = make([]jpegBlock, blockCount)
 		}
 	}
 }

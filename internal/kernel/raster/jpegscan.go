@@ -15,6 +15,8 @@ type jpegComponent struct {
 	// samples covers whole MCUs. coefficients has one entry for each of its blocks, in a progressive frame only.
 	samples      Plane
 	coefficients []jpegBlock
+	// nonzeroMasks replaces coefficients in verifyScans.
+	nonzeroMasks []uint64
 	// The tables are those of the component's latest scan.
 	quantization     []int32
 	dcTable, acTable []byte
@@ -46,6 +48,9 @@ func (d *jpegDecoder) decodeScan(ctx context.Context, data []byte) error {
 			return rejectCorrupt(formatJPEG)
 		}
 	}
+	if d.isVerifying && isZeroFilled(data[:len(data)-len(reader.data)], reader.data) {
+		return rejectCorrupt(formatJPEG)
+	}
 	return nil
 }
 
@@ -74,6 +79,10 @@ func (d *jpegDecoder) decodeMCU(reader *entropyReader, channels []int, column, r
 		}
 		for offset := range factors.X * factors.Y {
 			blockIndex := (row*factors.Y+offset/factors.X)*component.samples.Width/8 + column*factors.X + offset%factors.X
+			if d.isVerifying {
+				component.skipBlock(reader, channel, blockIndex)
+				continue
+			}
 			if d.isProgressive {
 				reader.readBlock(&component.coefficients[blockIndex], channel, component.dcTable, component.acTable)
 				continue
