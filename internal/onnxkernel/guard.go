@@ -19,6 +19,8 @@ type Guard struct {
 	Limits []float32 `json:"limits,omitempty"`
 	// Quantized has the 8-bit tensors that can saturate.
 	Quantized []QuantizedTensor `json:"quantized,omitempty"`
+	// Operands are the float tensors from which the graph derives integers or Booleans. Only the builder reads them, to measure their error.
+	Operands []string `json:"-"`
 }
 
 // QuantizedTensor is saturated if an element has one of SaturatedLevels.
@@ -29,7 +31,7 @@ type QuantizedTensor struct {
 
 // ListOutputNames returns the names in the order that RunGraph expects, after the model's own outputs.
 func (g *Guard) ListOutputNames() []string {
-	names := slices.Concat(g.Checks, g.Statistics)
+	names := slices.Concat(g.Operands, g.Checks, g.Statistics)
 	for _, tensor := range g.Quantized {
 		names = append(names, tensor.Name)
 	}
@@ -38,7 +40,7 @@ func (g *Guard) ListOutputNames() []string {
 
 // Result is one run of a graph.
 type Result struct {
-	Outputs []ort.Tensor
+	Outputs, Operands []ort.Tensor
 	// Statistics has the input's texture and its reciprocal, and then the values of Guard.Statistics.
 	Statistics               []float32
 	IsUndefined, IsSaturated bool
@@ -58,12 +60,15 @@ func (g *Guard) Accepts(result Result) bool {
 func (s *Settings) RunGraph(session *ort.Session, guard *Guard, input []float32) (Result, error) {
 	texture := s.measureTexture(input)
 	result := Result{Statistics: []float32{texture, 1 / texture}}
-	checksEnd := len(s.OutputNames) + len(guard.Checks)
+	operandsEnd := len(s.OutputNames) + len(guard.Operands)
+	checksEnd := operandsEnd + len(guard.Checks)
 	statisticsEnd := checksEnd + len(guard.Statistics)
 	err := session.VisitOutputs(input, func(index int, view ort.View) {
 		switch {
 		case index < len(s.OutputNames):
 			result.Outputs = append(result.Outputs, view.Copy())
+		case index < operandsEnd:
+			result.Operands = append(result.Operands, view.Copy())
 		case index < checksEnd:
 			result.IsUndefined = result.IsUndefined || math.IsNaN(float64(view.Copy().Values[0]))
 		case index < statisticsEnd:

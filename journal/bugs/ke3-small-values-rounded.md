@@ -7,7 +7,7 @@ Found by a model that wrote none of the code. After a layer normalization, a dar
 **Cause.** One step for the whole tensor rounded the dark positions' variance to 0. [More bits for sums](ke2-nan-from-rounded-sums.md) end that case, but not its kind:
 convolutions, `AveragePool` and tables round the same way, and `int8` also saturates. The error was measured on the samples, and then assumed for every image.
 
-**Fix.** A kernel has a second, precise graph, which splits each operand of a convolution into limbs and interpolates its tables. Its error is under 0.00002 for each operator.
+**Fix.** A kernel has a second, precise graph, which splits each operand of a convolution into limbs and interpolates its tables. Its error is under 0.00002 for each operator on the tests' small tensors, and was 0.00024 for a 3x3 convolution of 512 channels.
 The fast graph outputs whether a value saturated, its peaks, and the gain of each division and root. If one of them, or the image's texture, is outside of what the samples had, the precise graph answers.
 The builder also tries 19 images unlike the samples, and drops a precision that is wrong for one which its guard accepts.
 

@@ -91,10 +91,35 @@ func sumSquaredDifferences(expected, actual ort.Tensor) (sum float64) {
 }
 
 // measureImageError returns the largest error of a float output, relative to its own values or to sampleNorms, whichever are larger.
+// The error of any other output is the share of its elements that differ.
 func measureImageError(expected, actual []ort.Tensor, sampleNorms []float64) (largestError float64) {
 	for output, norm := range measureNorms([][]ort.Tensor{expected}) {
 		if difference := sumSquaredDifferences(expected[output], actual[output]); difference != 0 {
 			largestError = max(largestError, math.Sqrt(difference/max(norm, sampleNorms[output])))
+		}
+		changedCount := 0
+		for index, integer := range expected[output].Integers {
+			if integer != actual[output].Integers[index] {
+				changedCount++
+			}
+		}
+		largestError = max(largestError, float64(changedCount)/float64(max(len(expected[output].Integers), 1)))
+	}
+	return largestError
+}
+
+// measureOperandError returns the largest error of a tensor of actual, relative to its own values, since ArgMax ignores their scale.
+// It omits the elements that are not finite in expected, such as those of a mask.
+func measureOperandError(expected, actual []ort.Tensor) (largestError float64) {
+	for operand, tensor := range actual {
+		var norm, difference float64
+		for index, value := range expected[operand].Values {
+			if reference := float64(value); math.Abs(reference) <= math.MaxFloat32 {
+				norm, difference = norm+reference*reference, difference+math.Pow(float64(tensor.Values[index])-reference, 2)
+			}
+		}
+		if difference != 0 {
+			largestError = max(largestError, math.Sqrt(difference/norm))
 		}
 	}
 	return largestError

@@ -195,6 +195,29 @@ func TestImagesUnlikeTheSamplesGetTheModelsAnswer(t *testing.T) {
 	}
 }
 
+// A model that ends in ArgMax or a comparison must not keep a precision that is dropped for its scores.
+func TestIntegerOutputsAreCheckedOnUnusualImages(t *testing.T) {
+	random, generators := rand.New(rand.NewPCG(3, 3)), map[string]func(x, y, channel int) int{}
+	for index := range 20 {
+		generators[fmt.Sprint(index)] = func(_, y, _ int) int { return min(y/4, 1) * random.IntN(256) }
+	}
+	letterboxedPaths := writeImages(t, generators)
+	for name, addOutput := range map[string]func(n *network, scores string) string{
+		"scores":  func(_ *network, scores string) string { return scores },
+		"ArgMax":  func(n *network, scores string) string { return n.addNode("ArgMax", scores, attributes{"axis": 1}) },
+		"Greater": func(n *network, scores string) string { return n.addNode("Greater", scores, n.addScalar(10)) },
+	} {
+		n := newNetwork(17, 1, 3, imageSide, imageSide)
+		scores := n.addNode("GlobalAveragePool", n.addNode("Relu", n.addChannelNormalization(n.addPatches(1))))
+		b, _ := openKernel(t, n.getModel(addOutput(n, scores)), PrecisionAuto, letterboxedPaths)
+		assert.Zero(t, len(b.settings.Guard.Quantized), "%s keeps int8", name)
+	}
+}
+
+func TestChangedIntegersCountAsAnError(t *testing.T) {
+	require.Equal(t, 0.25, measureImageError([]ort.Tensor{{Integers: []int64{1, 2, 3, 4}}}, []ort.Tensor{{Integers: []int64{1, 2, 0, 4}}}, []float64{0}))
+}
+
 // undefinedModels take the image's highest value. They are defined for the samples, and not for a white image.
 var undefinedModels = map[string]func(n *network, peak string) string{
 	"NaN into Relu":    func(n *network, peak string) string { return n.addNode("Relu", n.addRoot(peak)) },

@@ -11,8 +11,8 @@ import (
 
 // variant is an input unlike the samples, for which the precise graph has finite outputs.
 type variant struct {
-	input   []float32
-	outputs []ort.Tensor
+	input             []float32
+	outputs, operands []ort.Tensor
 	// In a uniform region the float32 model can amplify its own rounding errors, so only noise is compared with it.
 	isNoise bool
 }
@@ -59,7 +59,7 @@ func (b *builder) computeVariants(variants []variant) (computed []variant, _ err
 	defer session.Close()
 	for _, current := range variants {
 		if result, err := b.settings.RunGraph(session, &b.settings.PreciseGuard, current.input); err == nil && !result.IsUndefined && isFinite(result.Outputs) {
-			computed = append(computed, variant{current.input, result.Outputs, current.isNoise})
+			computed = append(computed, variant{current.input, result.Outputs, result.Operands, current.isNoise})
 		}
 	}
 	return computed, nil
@@ -74,7 +74,7 @@ func (b *builder) measureErrorOnVariants(model *onnxv1.Model, guard *onnxkernel.
 	defer session.Close()
 	for _, current := range variants {
 		if result, err := b.settings.RunGraph(session, guard, current.input); err == nil && guard.Accepts(result) && isFinite(result.Outputs) {
-			largestError = max(largestError, measureImageError(current.outputs, result.Outputs, sampleNorms))
+			largestError = max(largestError, measureImageError(current.outputs, result.Outputs, sampleNorms), measureOperandError(current.operands, result.Operands))
 		}
 	}
 	return largestError, nil

@@ -33,11 +33,28 @@ func (c *converter) convertNode(node *onnxv1.Node) {
 		}
 	}
 	findConversion(node)(c, node)
+	c.exposeOperands(node)
 	// Only Precise adds several convolutions, which may be infinite with opposite signs.
 	createsNaN := !isMoving && !slices.Contains(boundedOperators, node.Operator) && (node.Operator != "Conv" || c.precision == Precise)
 	for _, name := range node.Outputs {
 		c.mayHaveNaN[name] = c.tensors[name] != nil && c.tensors[name].ElementType == ort.TypeFloat32 &&
 			(createsNaN || slices.ContainsFunc(node.Inputs, func(input string) bool { return c.mayHaveNaN[input] }))
+	}
+}
+
+// exposeOperands lists the computed float inputs of a node with an integer or Boolean output, if the model has such an output.
+// An integer can be right for the builder's images although its operands have a large error.
+func (c *converter) exposeOperands(node *onnxv1.Node) {
+	isDiscrete := func(name string) bool {
+		return c.tensors[name] != nil && c.tensors[name].ElementType != ort.TypeFloat32
+	}
+	if !slices.ContainsFunc(node.Outputs, isDiscrete) || !slices.ContainsFunc(c.source.Outputs, func(output *onnxv1.Value) bool { return isDiscrete(output.Name) }) {
+		return
+	}
+	for _, name := range node.Inputs {
+		if c.tensors[name] != nil && !isDiscrete(name) && c.constants[name] == nil {
+			c.guard.Operands = append(c.guard.Operands, c.apply("Identity", c.getValues(name)))
+		}
 	}
 }
 
