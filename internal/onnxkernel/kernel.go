@@ -64,7 +64,12 @@ type Settings struct {
 	// Guard belongs to ModelFileName, and PreciseGuard to PreciseModelFileName.
 	Guard        Guard `json:"guard"`
 	PreciseGuard Guard `json:"precise_guard"`
+	// MaxPreciseImages is the number of one job's images for which the precise graph fits in timeout_ms. A job that needs more is rejected.
+	MaxPreciseImages int `json:"max_precise_images"`
 }
+
+// HasSecondGraph is false if ModelFileName is itself the precise graph, or the float32 model.
+func (s *Settings) HasSecondGraph() bool { return len(s.Guard.Limits) > 0 }
 
 // GetSessionOptions returns the options with which the kernel runs the graph of guard.
 func (s *Settings) GetSessionOptions(guard *Guard) ort.Options {
@@ -160,14 +165,15 @@ func (k *Kernel) Close() {
 
 // Run returns the output for one job, which may be a rejection. An error is a fault of this machine.
 func (k *Kernel) Run(parameters string, file []byte) ([]byte, error) {
-	output, err := k.computeOutput(parameters, file)
+	output, err := k.computeOutput(parameters, file, new(0))
 	if rejection, isRejection := errors.AsType[*work.Rejection](err); isRejection {
 		return json.Marshal(rejection)
 	}
 	return output, err
 }
 
-func (k *Kernel) computeOutput(parameters string, file []byte) ([]byte, error) {
+// computeOutput increments preciseImageCount, which belongs to the job, if the image needs the precise graph.
+func (k *Kernel) computeOutput(parameters string, file []byte, preciseImageCount *int) ([]byte, error) {
 	if parameters != "" {
 		return nil, work.Rejectf(work.CodeInvalidParameters, "this kernel takes no parameters")
 	}
@@ -176,7 +182,11 @@ func (k *Kernel) computeOutput(parameters string, file []byte) ([]byte, error) {
 		return nil, err
 	}
 	result, err := k.settings.RunGraph(k.session, &k.settings.Guard, input)
-	if err == nil && !k.settings.Guard.Accepts(result) {
+	if err == nil && k.settings.HasSecondGraph() && !k.settings.Guard.Accepts(result) {
+		if *preciseImageCount++; *preciseImageCount > k.settings.MaxPreciseImages {
+			return nil, work.Rejectf(work.CodeInputTooLarge,
+				"the image is unlike the kernel's samples and needs the precise graph; timeout_ms allows %d such images in one job", k.settings.MaxPreciseImages)
+		}
 		result, err = k.runPreciseGraph(input)
 	}
 	if err != nil {
@@ -198,9 +208,9 @@ func (k *Kernel) runPreciseGraph(input []float32) (_ Result, err error) {
 
 // RunNamed returns the outputs for the images of one job, or the rejection of the first that has one.
 func (k *Kernel) RunNamed(parameters string, names []string, files [][]byte) ([]byte, error) {
-	result := namedOutput{Inputs: map[string]json.RawMessage{}}
+	result, preciseImageCount := namedOutput{Inputs: map[string]json.RawMessage{}}, 0
 	for index, name := range names {
-		output, err := k.computeOutput(parameters, files[index])
+		output, err := k.computeOutput(parameters, files[index], &preciseImageCount)
 		if rejection, isRejection := errors.AsType[*work.Rejection](err); isRejection {
 			return json.Marshal(work.Rejection{Message: "input " + name + ": " + rejection.Message, Code: rejection.Code})
 		} else if err != nil {

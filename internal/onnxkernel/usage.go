@@ -6,16 +6,17 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 	"time"
-
-	"github.com/kaldmark-port/tallyport/internal/onnxkernel/ort"
 )
 
 // Usage is what a process needs to run both graphs of a kernel.
 type Usage struct {
 	PeakMemoryMiB uint32
-	// PreciseMs is the longest run of the precise graph, which includes loading it.
-	PreciseMs int64
+	// FastTime and PreciseTime are the CPU times of each graph for one image. PreciseTime is 0 without a second graph.
+	FastTime, PreciseTime time.Duration
+	// LoadTime is what the first run of the precise graph in a process adds.
+	LoadTime time.Duration
 }
 
 // PrintUsage runs each graph on the image at imagePath, and writes the Usage of this process as JSON.
@@ -23,18 +24,20 @@ func (k *Kernel) PrintUsage(imagePath string, output io.Writer) error {
 	// onnxruntime plans its memory in the first run, and allocates that plan in the second.
 	const runCount = 3
 	var usage Usage
+	var longestPreciseTime time.Duration
 	file, err := os.ReadFile(imagePath)
 	if err != nil {
 		return err
 	}
 	input, err := k.settings.PrepareInput(file)
 	for run := 0; run < runCount && err == nil; run++ {
-		_, err = k.settings.RunGraph(k.session, &k.settings.Guard, input)
-		if startTime := time.Now(); err == nil && k.settings.Optimization == ort.OptimizeNothing {
-			_, err = k.runPreciseGraph(input)
-			usage.PreciseMs = max(usage.PreciseMs, time.Since(startTime).Milliseconds())
+		usage.FastTime = measureCPUTime(func() { _, err = k.settings.RunGraph(k.session, &k.settings.Guard, input) })
+		if err == nil && k.settings.HasSecondGraph() {
+			usage.PreciseTime = measureCPUTime(func() { _, err = k.runPreciseGraph(input) })
+			longestPreciseTime = max(longestPreciseTime, usage.PreciseTime)
 		}
 	}
+	usage.LoadTime = longestPreciseTime - usage.PreciseTime
 	if err != nil {
 		return err
 	}
@@ -50,4 +53,13 @@ func (k *Kernel) PrintUsage(imagePath string, output io.Writer) error {
 	}
 	usage.PeakMemoryMiB = peakKiB >> 10
 	return json.NewEncoder(output).Encode(usage)
+}
+
+// measureCPUTime omits the time in which other processes have the core.
+func measureCPUTime(run func()) time.Duration {
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before) // It fails only for invalid arguments.
+	run()
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
 }

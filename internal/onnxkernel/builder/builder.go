@@ -2,6 +2,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,6 +31,9 @@ const (
 	vectorCount   = 3
 	// baseMemoryMiB allows for decoding the largest image.
 	baseMemoryMiB = 1024
+	timeoutMs     = 10_000
+	// maxModelTime limits the graphs' time in one job. The rest of timeoutMs is for decoding and for slower workers.
+	maxModelTime = timeoutMs / 2 * time.Millisecond
 )
 
 // Options describes a kernel to build.
@@ -124,21 +128,50 @@ func (b *builder) writeModel(model *onnxv1.Model) error {
 		preciseContent, err := proto.Marshal(b.preciseModel)
 		modelError = errors.Join(modelError, err, b.writeFile(onnxkernel.PreciseModelFileName, preciseContent))
 	}
-	settings, settingsError := json.MarshalIndent(&b.settings, "", "  ")
-	return errors.Join(modelError, settingsError, b.writeFile(onnxkernel.ModelFileName, content), b.writeFile(onnxkernel.SettingsFileName, settings))
+	return errors.Join(modelError, b.writeFile(onnxkernel.ModelFileName, content), b.writeSettings())
+}
+
+func (b *builder) writeSettings() error {
+	settings, err := json.MarshalIndent(&b.settings, "", "  ")
+	return errors.Join(err, b.writeFile(onnxkernel.SettingsFileName, settings))
 }
 
 func (b *builder) writeFile(name string, content []byte) error {
 	return os.WriteFile(filepath.Join(b.directory, name), content, 0o644)
 }
 
-// writeDefinition writes kernel.toml, with the first images as its vectors and the cost that they had.
+// fitTimeout limits the runs of the precise graph so that every job fits in maxModelTime, and returns the longest time of one image.
+// The cost must include the precise graph, because the need for it is correlated: at night every image has it.
+func (b *builder) fitTimeout(usage onnxkernel.Usage) (costMs uint32, _ error) {
+	imageCount, imageTime := max(int(b.MaxNamedInputs), 1), usage.FastTime
+	spareTime := maxModelTime - time.Duration(imageCount)*usage.FastTime
+	if spareTime < 0 {
+		return 0, fmt.Errorf("the model takes %d ms for each of a job's %d images, but timeout_ms allows %d ms for all; lower --max-inputs, or use a smaller model",
+			usage.FastTime.Milliseconds(), imageCount, maxModelTime.Milliseconds())
+	}
+	if usage.PreciseTime > 0 {
+		if b.settings.MaxPreciseImages = min(int(max(spareTime-usage.LoadTime, 0)/usage.PreciseTime), imageCount); b.settings.MaxPreciseImages > 0 {
+			imageTime += usage.PreciseTime
+		}
+	}
+	if b.preciseModel != nil {
+		fmt.Fprintf(b.Progress, "%d of %d images need the precise graph, which takes %d ms\n", b.preciseImageCount, len(b.imagePaths)/2, cmp.Or(usage.PreciseTime, usage.FastTime).Milliseconds())
+	}
+	if b.settings.MaxPreciseImages < imageCount {
+		fmt.Fprintf(b.Progress, "to fit timeout_ms, the kernel rejects a job in which more than %d images need it\n", b.settings.MaxPreciseImages)
+	}
+	return uint32(imageTime.Milliseconds() + 1), b.writeSettings()
+}
+
+// writeDefinition writes kernel.toml, with the first images as its vectors.
 func (b *builder) writeDefinition(ctx context.Context) error {
 	usage, err := b.measureUsage(ctx)
 	if err != nil {
 		return err
-	} else if b.preciseModel != nil {
-		fmt.Fprintf(b.Progress, "%d of %d images need the precise graph, which takes up to %d ms\n", b.preciseImageCount, len(b.imagePaths)/2, usage.PreciseMs)
+	}
+	costMs, err := b.fitTimeout(usage)
+	if err != nil {
+		return err
 	}
 	kernel, err := onnxkernel.Open(b.directory)
 	if err != nil {
@@ -147,30 +180,26 @@ func (b *builder) writeDefinition(ctx context.Context) error {
 	defer kernel.Close()
 	definition := config.KernelFile{
 		Name: b.Name, Version: b.Version, Command: []string{"./${ARCH}/" + onnxkernel.ProgramFileName},
-		TimeoutMs: 10_000, MemoryMiB: baseMemoryMiB + usage.PeakMemoryMiB*5/4, MaxInputBytes: maxInputBytes, MaxNamedInputs: b.MaxNamedInputs,
+		CostMs: costMs, TimeoutMs: timeoutMs, MemoryMiB: baseMemoryMiB + usage.PeakMemoryMiB*5/4, MaxInputBytes: maxInputBytes, MaxNamedInputs: b.MaxNamedInputs,
 	}
 	if b.maxOutputBytes > record.MaxOutputBytes {
 		definition.MaxOutputBytes = uint32(b.maxOutputBytes)
 	}
-	// The shortest time is that of an image which does not need the precise graph.
-	modelTime, decodeTime := time.Duration(math.MaxInt64), time.Duration(0)
+	var decodeTime time.Duration
 	var imageBytes int
 	for index, path := range b.imagePaths[:vectorCount] {
-		var output []byte
 		image, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		runTime := measureShortest(func() { output, err = kernel.Run("", image) })
-		prepareTime := measureShortest(func() { _, _ = b.settings.PrepareInput(image) })
-		modelTime, decodeTime = min(modelTime, runTime-prepareTime), decodeTime+prepareTime
+		output, err := kernel.Run("", image)
+		decodeTime += measureShortest(func() { _, _ = b.settings.PrepareInput(image) })
 		vector := config.KernelVector{InputFile: fmt.Sprint("vector-", index, filepath.Ext(path)), Output: string(output)}
 		definition.Vectors, imageBytes = append(definition.Vectors, vector), imageBytes+len(image)
 		if err := errors.Join(err, b.writeFile(vector.InputFile, image)); err != nil {
 			return err
 		}
 	}
-	definition.CostMs = uint32(max(modelTime, 0).Milliseconds() + 1)
 	definition.InputCostMsPerMiB = uint16(min(decodeTime.Seconds()*1000*(1<<20)/float64(imageBytes), math.MaxUint16))
 	content, err := toml.Marshal(&definition)
 	if err == nil {

@@ -37,7 +37,7 @@ func (b *builder) readModel() (*onnxv1.Model, error) {
 	if len(graph.Inputs) != 1 {
 		return nil, fmt.Errorf("%s has %d inputs, expected one image", b.ModelPath, len(graph.Inputs))
 	}
-	b.settings = onnxkernel.Settings{InputName: graph.Inputs[0].Name, IsBGR: b.IsBGR, ShouldCrop: b.ShouldCrop}
+	b.settings = onnxkernel.Settings{InputName: graph.Inputs[0].Name, IsBGR: b.IsBGR, ShouldCrop: b.ShouldCrop, MaxPreciseImages: max(int(b.MaxNamedInputs), 1)}
 	for _, output := range graph.Outputs {
 		b.settings.OutputNames = append(b.settings.OutputNames, output.Name)
 	}

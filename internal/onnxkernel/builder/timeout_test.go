@@ -1,0 +1,56 @@
+package builder
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/internal/onnxkernel"
+)
+
+func TestCostAndTimeoutCoverThePreciseGraph(t *testing.T) {
+	n := newNetwork(17, 1, 3, imageSide, imageSide)
+	samplePaths := writeSamples(t, 60, 160)
+	b, _ := openKernel(t, n.getModel(n.addNode("GlobalAveragePool", n.addPatches(1))), "wide", samplePaths)
+	usualImage, err := os.ReadFile(samplePaths[1])
+	require.NoError(t, err)
+	blackImage, err := os.ReadFile(writeUnusualImages(t)[0])
+	require.NoError(t, err)
+	b.MaxNamedInputs = 4
+	for _, testCase := range []struct {
+		preciseMs         time.Duration
+		costMs            uint32
+		preciseImageCount int
+	}{{400, 501, 4}, {1500, 1601, 2}, {4000, 4101, 1}, {4200, 101, 0}} {
+		costMs, err := b.fitTimeout(onnxkernel.Usage{FastTime: 100 * time.Millisecond, PreciseTime: testCase.preciseMs * time.Millisecond, LoadTime: time.Second / 2})
+		require.NoError(t, err)
+		require.Equal(t, testCase.costMs, costMs)
+		kernel, err := onnxkernel.Open(b.directory)
+		require.NoError(t, err)
+		t.Cleanup(kernel.Close)
+		files := [][]byte{usualImage, usualImage, usualImage, usualImage}
+		for index := range files {
+			files[index] = blackImage
+			output, err := kernel.RunNamed("", []string{"a", "b", "c", "d"}, files)
+			require.NoError(t, err)
+			if index < testCase.preciseImageCount {
+				require.NotContains(t, string(output), `"error"`)
+			} else {
+				require.Contains(t, string(output), `"code":"input_too_large"`)
+			}
+		}
+	}
+	_, err = b.fitTimeout(onnxkernel.Usage{FastTime: 2 * time.Second})
+	require.ErrorContains(t, err, "lower --max-inputs")
+}
+
+func TestProgramMeasuresBothGraphs(t *testing.T) {
+	t.Parallel()
+	b := newBuilder(t, nil, "int8")
+	b.directory = mobileNet.OutputDirectory
+	usage, err := b.measureUsage(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, usage.PreciseTime)
+}
