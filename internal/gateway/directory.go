@@ -40,6 +40,7 @@ const (
 	maxParallelScans      = 8
 	// idlePauseFactor keeps idle scans of one large inbox below a fifth of a core.
 	idlePauseFactor = 4
+	maxIdlePause    = 30 * time.Second
 	// maxOpenFiles bounds a device's claimed files. The others wait in its inbox.
 	maxOpenFiles = 1024
 	// maxFileRetryDelay bounds the delay between attempts at a file that met an error.
@@ -55,6 +56,8 @@ type inbox struct {
 	// observed holds the files of the last scan, by path.
 	observed  map[string]*inboxFile
 	scanIndex uint64
+	// lastScanDuration is that of the last scan without a new file or an open job.
+	lastScanDuration time.Duration
 	// readOnlyDirectories holds when a claim in each has failed.
 	readOnlyDirectories map[string]time.Time
 
@@ -140,7 +143,14 @@ func (b *inbox) runScan(ctx context.Context) (pause time.Duration) {
 	if b.waitingFileCount.Store(waitingCount); hasNewFile || b.openJobCount.Load() > 0 {
 		return 0
 	}
-	return idlePauseFactor * time.Since(startedAt)
+	return b.computeIdlePause(time.Since(startedAt))
+}
+
+// computeIdlePause uses the shorter of two scans, since a stall of the process or the file system also lengthens one.
+func (b *inbox) computeIdlePause(scanDuration time.Duration) time.Duration {
+	pause := min(idlePauseFactor*min(scanDuration, b.lastScanDuration), maxIdlePause)
+	b.lastScanDuration = scanDuration
+	return pause
 }
 
 func (b *inbox) warnSometimes(err error) {
@@ -295,7 +305,7 @@ func (b *inbox) listReadyFiles(now time.Time) (ready []*inboxFile) {
 // submitFile returns an error if the claimed file must be submitted again.
 func (b *inbox) submitFile(ctx context.Context, root *os.Root, device *Device, file *inboxFile, content []byte) error {
 	b.observed[file.path] = file
-	if file.summary.isSplicedIn(content) || hasWrongUnitCount(content) {
+	if file.summary.isSplicedIn(content) {
 		// Like any upload that broke off, it gets no result, so the device's retry gets that name.
 		b.logger.Warn("a file fails", "device", b.deviceName, "path", file.getName(), "reason", b.reportRefusal(sourceDirectory, "", errSpliced).Reason)
 		b.warnSometimes(b.moveToFailed(root, file.path))

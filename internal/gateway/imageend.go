@@ -32,6 +32,8 @@ func isTruncated(content []byte) bool {
 		_, imageBytes, lastImageOffset := measureJPEG(rest)
 		if imageBytes < 0 {
 			return true
+		} else if trimmed := bytes.TrimRight(rest, "\x00"); lastImageOffset >= int64(len(trimmed)) && bytes.HasSuffix(trimmed, []byte(jpegEnd)) {
+			return false // A tool may remove the later images, and keep the index.
 		} else if lastImageOffset >= int64(imageBytes) {
 			if rest = rest[min(lastImageOffset, int64(len(rest))):]; !startsLike(rest, jpegSignature) {
 				return false

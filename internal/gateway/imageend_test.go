@@ -41,7 +41,8 @@ func TestPrefixOfAnAppendedImageIsTruncated(t *testing.T) {
 	image := []byte("\xff\xd8\xff\xda\x00\x02scan\xff\xd9")
 	for _, content := range [][]byte{addImageIndex(binary.BigEndian, "MM", image, image, 0), addImageIndex(binary.LittleEndian, "II", image, image, 0)} {
 		for length := range content {
-			require.True(t, isTruncated(content[:length]), "%d of %d bytes", length, len(content))
+			isFirstImage := length == len(content)-len(image) // A tool that removes the second image leaves the same bytes.
+			require.Equal(t, !isFirstImage, isTruncated(content[:length]), "%d of %d bytes", length, len(content))
 		}
 		require.False(t, isTruncated(content))
 	}

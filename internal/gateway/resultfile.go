@@ -34,8 +34,11 @@ func (b *inbox) startFinishing(ctx context.Context, claimed outbox.ClaimedJob) {
 	b.openJobCount.Add(1)
 	b.goroutines.Go(func() {
 		defer b.setOpen(claimed.Path, false)
-		isPublished := b.publishResult(ctx, claimed)
-		if b.openJobCount.Add(-1); isPublished && b.releaseInput(ctx, claimed) {
+		if !claimed.IsPublished && b.publishResult(ctx, claimed) {
+			claimed.IsPublished = true // The file may stay until after a restart, and the device may take its result before that.
+			b.warnSometimes(claimed.Job.AddClaim(claimed.Claim, false))
+		}
+		if b.openJobCount.Add(-1); claimed.IsPublished && b.releaseInput(ctx, claimed) {
 			b.warnSometimes(claimed.Job.RemoveClaim(claimed.Claim))
 		}
 	})

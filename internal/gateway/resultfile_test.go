@@ -129,3 +129,20 @@ func TestFullWatchedDirectoryRecovers(t *testing.T) {
 	w.waitForFiles("inbox/*", 0)
 	w.requireRunCount(w.device, len(inputs))
 }
+
+// A writer keeps the claimed file in the inbox, as unknownWriterDelay does.
+func TestRestartRepeatsNoResultOfARemainingFile(t *testing.T) {
+	w := newWatchedDirectory(t)
+	stop, resultPath := w.startInProcess(), filepath.Join(w.path, "results", "a.csv.json")
+	writer, err := os.OpenFile(w.claimDuringOutage("a.csv", newInput(smallRowCount)), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	w.uplink.setFilter(nil)
+	w.readFile("results/a.csv.json")
+	require.NoError(t, os.Remove(resultPath))
+	stop()
+	require.NoError(t, writer.Close())
+	w.startInProcess()
+	w.waitForFiles("inbox/*", 0)
+	require.NoFileExists(t, resultPath)
+}

@@ -38,3 +38,11 @@ func TestFileWaitsForAnOlderOneThatItsScanMissed(t *testing.T) {
 		require.Equal(t, []string{"first", "second"}, scanWithFile("late", 500))
 	})
 }
+
+func TestOneStalledScanDoesNotLengthenThePause(t *testing.T) {
+	b := new(inbox)
+	b.computeIdlePause(time.Millisecond)
+	require.Equal(t, idlePauseFactor*time.Millisecond, b.computeIdlePause(time.Hour))
+	require.Equal(t, maxIdlePause, b.computeIdlePause(time.Hour))
+	require.Equal(t, idlePauseFactor*time.Second, b.computeIdlePause(time.Second))
+}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"hash/maphash"
 	"io"
 	"os"
@@ -11,10 +13,11 @@ import (
 )
 
 // This file recognizes an upload that overwrote an image in place, and broke off. That leaves the start of one image and the
-// end of another, which can be a valid file. A comparison with the earlier image shows it in any case.
+// end of another, which a decoder may accept. Two whole images can have the same end, and some cameras write malformed ones.
+// So a file counts as spliced only if it is malformed, and has the end of a well-formed image that it has replaced.
 
 const (
-	// imageTailBytes of compressed data are the same, at the same offset, in no two photos.
+	// imageTailBytes is the length of the compressed data that identify an image's end.
 	imageTailBytes = 1 << 10
 	// holeBytes is the smallest gap that a writer leaves if it writes blocks out of order.
 	holeBytes = 512
@@ -38,7 +41,7 @@ func summarizeImage(content []byte) imageSummary {
 		bodyOffset, _, _ = measureJPEG(content)
 		endOffset = bytes.LastIndex(content, []byte(jpegEnd))
 	}
-	if bodyOffset <= 0 || endOffset-imageTailBytes <= bodyOffset || bytes.Contains(content[bodyOffset:endOffset], make([]byte, holeBytes)) {
+	if bodyOffset <= 0 || endOffset-imageTailBytes <= bodyOffset || bytes.Contains(content[bodyOffset:endOffset], make([]byte, holeBytes)) || isMalformedImage(content) {
 		return imageSummary{}
 	}
 	return hashImageData(content, bodyOffset, endOffset-imageTailBytes)
@@ -48,13 +51,32 @@ func hashImageData(content []byte, bodyOffset, tailOffset int) imageSummary {
 	return imageSummary{bodyOffset, tailOffset, maphash.Bytes(summarySeed, content[bodyOffset:tailOffset]), maphash.Bytes(summarySeed, content[tailOffset:tailOffset+imageTailBytes])}
 }
 
-// isSplicedIn reports whether content has the end of the summarized image, after other compressed data.
+// isSplicedIn reports whether content is malformed, and has the end of the summarized image after other compressed data.
 func (s *imageSummary) isSplicedIn(content []byte) bool {
 	if s == nil || s.tailOffset == 0 || len(content) < s.tailOffset+imageTailBytes {
 		return false
 	}
 	current := hashImageData(content, s.bodyOffset, s.tailOffset)
-	return current.tailHash == s.tailHash && current.bodyHash != s.bodyHash
+	return current.tailHash == s.tailHash && current.bodyHash != s.bodyHash && isMalformedImage(content)
+}
+
+// isMalformedImage reports whether content is a PNG with a wrong checksum, or a JPEG with a wrong number of coded units.
+func isMalformedImage(content []byte) bool {
+	const lengthBytes, typeBytes, checksumBytes = 4, 4, 4
+	rest, isPNG := bytes.CutPrefix(content, []byte(pngSignature))
+	if !isPNG {
+		return hasWrongUnitCount(content)
+	}
+	for len(rest) >= lengthBytes+typeBytes+checksumBytes {
+		endOffset := lengthBytes + typeBytes + int64(binary.BigEndian.Uint32(rest))
+		if endOffset+checksumBytes > int64(len(rest)) || crc32.ChecksumIEEE(rest[lengthBytes:endOffset]) != binary.BigEndian.Uint32(rest[endOffset:]) {
+			return true
+		} else if bytes.HasPrefix(rest[lengthBytes:], []byte(pngEnd)) {
+			return false
+		}
+		rest = rest[endOffset+checksumBytes:]
+	}
+	return true
 }
 
 // updateSummary keeps the summary of the first version that has the file's inode and size. previous is the last scan's version, or nil.

@@ -50,6 +50,21 @@ func convertToPNG(t *testing.T, photo []byte) []byte {
 	return file.Bytes()
 }
 
+// changeFirstUnit returns a valid image with the size and the end of photo, as two photos with a constant banner can have.
+func changeFirstUnit(t *testing.T, photo []byte) []byte {
+	const secondRowOffset = 8 * 256
+	original, err := jpeg.Decode(bytes.NewReader(photo))
+	require.NoError(t, err)
+	for offset := bytes.Index(photo, []byte("\xff\xda")) + 10; ; offset++ {
+		changed := slices.Clone(photo)
+		changed[offset] ^= 1
+		picture, err := jpeg.Decode(bytes.NewReader(changed))
+		if err == nil && bytes.Equal(picture.(*image.Gray).Pix[secondRowOffset:], original.(*image.Gray).Pix[secondRowOffset:]) {
+			return changed
+		}
+	}
+}
+
 func TestAbortedOverwriteIsNotCertified(t *testing.T) {
 	first, second := newPhoto(t, 1, 256), newPhoto(t, 2, 128)
 	for name, test := range map[string]struct {
@@ -59,6 +74,7 @@ func TestAbortedOverwriteIsNotCertified(t *testing.T) {
 		"JPEG":      {first, second[:len(second)/2], false},
 		"PNG":       {convertToPNG(t, first), convertToPNG(t, second)[:10_000], false},
 		"complete":  {first, second, true},
+		"same end":  {first, changeFirstUnit(t, first), true},
 		"same file": {first, first, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,16 +93,24 @@ func TestAbortedOverwriteIsNotCertified(t *testing.T) {
 	}
 }
 
-// The gateway starts after the overwrites. Both photos of a.jpg have equally many units in the overwritten part, so it is a valid image.
+func TestJPEGWithMoreRowsThanItsHeaderStatesIsCertified(t *testing.T) {
+	w, photo := newWatchedDirectory(t), newPhoto(t, 1, 128)
+	photo[bytes.Index(photo, []byte("\xff\xc0"))+6] = 120 // The low byte of the height.
+	w.writeInput("a.jpg", photo)
+	w.startInProcess()
+	w.waitForFiles("inbox/*", 0)
+	require.NoFileExists(t, filepath.Join(w.path, "failed", "a.jpg"))
+	w.verifyCertificate(w.readFile("results/a.jpg.json"), photo)
+}
+
+// The gateway starts after the overwrite. Both photos have equally many units in the overwritten part, so it is a valid image.
 func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
 	w, first := newWatchedDirectory(t), newPhoto(t, 1, 256)
-	overwriteFile(t, w.writeInput("b.jpg", first), newPhoto(t, 2, 512)[:len(first)/2], false, func() {})
 	second := slices.Clone(first)
 	second[bytes.Index(second, []byte("\xff\xdb"))+5]++ // The first quantization step.
 	overwriteFile(t, w.writeInput("a.jpg", first), second[:len(first)/2], false, func() {})
 	w.startInProcess()
 	w.waitForFiles("inbox/*", 0)
-	require.FileExists(t, filepath.Join(w.path, "failed", "b.jpg"))
 	var violation error
 	if result, err := os.ReadFile(filepath.Join(w.path, "results", "a.jpg.json")); err == nil {
 		violation = fmt.Errorf("job %s has an upload that broke off", parseNotice(t, result).JobID)

@@ -10,5 +10,6 @@ Found by a model that wrote none of the code.
 - **Rejected.** Decoding the image. The spliced photo of (b) decodes without an error, since Huffman codes resynchronize. Refusing any data after the last unit would stop the cameras that write extra bytes before the end marker.
 - **Measured.** In the case that showed (b), the overwrite ends within 60 ms of the first upload, before any scan. That case's two photos leave one unit too many, after bits that look like padding, so it is still certified; with 0.5 s between the uploads it is not. The count found 344 of 552 splices of one scene with different noise, and 486 of 552 with different rotations. It refused none of 161 whole images, and none of 1,920 with extra bytes.
 - **Open.** No check can find every splice of which the gateway saw only the final state, as after its downtime. Take two JPEGs with equal headers and restart intervals of equal length: the start of one and the end of the other are a valid JPEG. A device that uploads that image whole leaves the same bytes, size and time, and must get its certificate. For a format without an end, such as CSV, that holds for every prefix. An overwrite that ends between two scans of a new file is unseen too.
-- **Tests.** `TestPrefixOfAnAppendedImageIsTruncated`, `TestAbortedOverwriteIsNotCertified`, `TestWholeUnitsMustMatchTheHeader`. The second half of `TestUnseenAbortedOverwriteIsNotCertified` is expected to fail.
+- **Later.** These checks refused whole photos, so [TI4](ti4-whole-jpeg-is-refused.md) and [TI6](ti6-whole-overwrite-is-refused.md) narrowed them: a splice needs both the earlier end and a malformed image.
+- **Tests.** `TestPrefixOfAnAppendedImageIsTruncated`, `TestAbortedOverwriteIsNotCertified`, `TestWholeUnitsMustMatchTheHeader`. `TestUnseenAbortedOverwriteIsNotCertified` is expected to fail.
 - **Cost.** A file that is under a minute old is read once more, while it settles. The count took about 20 ms for each MB of a JPEG, on busy cores.

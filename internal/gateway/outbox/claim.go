@@ -17,6 +17,8 @@ type Claim struct {
 	Path         string
 	ModifiedAtNs int64
 	InputDigest  record.Digest
+	// IsPublished is true once the directory has had the result.
+	IsPublished bool
 }
 
 // ClaimedJob is a job with one of its files.
@@ -38,6 +40,7 @@ func (r *claimRecord) Code(c *codec.Codec) {
 	r.Path = string(path)
 	c.Int64(&r.ModifiedAtNs)
 	r.InputDigest.Code(c)
+	c.Bool(&r.IsPublished)
 }
 
 func encodeClaimKey(index uint64, path string) []byte {
