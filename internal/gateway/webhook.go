@@ -140,6 +140,16 @@ func (w *webhook) followFeed(ctx context.Context, reader client.Identity) error 
 		w.stallWarnings.Do(func() { w.log.Warn("the seats have not confirmed the feed", "timeout", feedStallTimeout) })
 	})
 	defer stallTimer.Stop()
+	if w.cursor == client.LatestCursor {
+		// The first batch needs no stream. After a wait for the lease, it would skip the results of that time.
+		for batch, err := range w.client.WatchResults(ctx, reader, client.WatchOptions{Cursor: w.cursor}) {
+			if err != nil {
+				return err
+			}
+			w.advanceCursor(batch.Cursor)
+			break
+		}
+	}
 	var err error
 	if w.lease, err = w.feedLimiter.acquireLease(ctx, reader.Principal); err != nil {
 		return err

@@ -216,3 +216,33 @@ func TestWebhookIsBlockedWhileNoSeatIsReachable(t *testing.T) {
 	f.uplink.setFilter(nil)
 	f.waitForMetric(`webhook_blocked{webhook="customs"} 0`)
 }
+
+// The endpoint answers no request, so the webhooks that have a feed keep it until their timeouts.
+func TestLatestCursorIsResolvedWithoutAFeed(t *testing.T) {
+	const webhookCount = 100
+	f := newFixture(t)
+	device, isFinished := f.addDevice(), make(chan struct{})
+	var timeoutCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		select {
+		case <-request.Context().Done():
+			timeoutCount.Add(1)
+		case <-isFinished:
+		}
+	}))
+	t.Cleanup(server.Close)
+	defer close(isFinished)
+	for index := range webhookCount {
+		f.editConfig("", fmt.Sprintf("[[webhooks]]\nname = 'w%d'\nurl = '%s'\nreader_directory = 'devices/%s'\nfirst_cursor = 'latest'", index, server.URL, device.name))
+	}
+	f.startInProcess()
+	f.waitUntil(func() error {
+		f.runJob(device, "", newInput(smallRowCount))
+		require.Zero(t, timeoutCount.Load(), "a webhook waited for a feed to resolve its cursor")
+		if paths, _ := filepath.Glob(filepath.Join(f.directory, "data", "webhooks", "w*.json")); len(paths) < webhookCount {
+			return fmt.Errorf("%d of %d webhooks have a cursor", len(paths), webhookCount)
+		}
+		return nil
+	})
+}
