@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,7 +49,14 @@ func TestEqualMessagesUnderOnePacketIDAreSeparateJobs(t *testing.T) {
 	b := newBroker(t)
 	device, input := b.devices[0], newInput(smallRowCount)
 	for round := range 3 {
-		require.EqualValues(t, 2*round+2, b.runLastJob(device, fmt.Sprint("last-", round), func() { b.publishJob(device, "", input) }))
+		require.EqualValues(t, 2*round+2, b.runLastJob(device, fmt.Sprint("last-", round), func() {
+			b.publishJob(device, "", input)
+			reply := b.takeReply(device, "/")
+			for !strings.HasSuffix(parseNotice(t, reply).JobID, fmt.Sprint("/", 2*round+1)) { // An earlier round's reply may arrive again.
+				reply = b.takeReply(device, "/")
+			}
+			require.EqualValues(t, 2*round+1, b.verifyCertificate(reply, input).JobID.Sequence)
+		}))
 		b.restartBroker(func([]byte) []byte { return nil })
 	}
 }
