@@ -33,6 +33,23 @@ func TestDeniedDevicesTakeNothingFromOthers(t *testing.T) {
 	}
 }
 
+// The jobs of a device without a key file never end, like those of a kernel with too few workers.
+func TestStalledDeviceBlocksNoOtherMQTTDeviceForever(t *testing.T) {
+	b := newBroker(t)
+	b.editConfig("max_device_open_jobs = 1\nmax_open_jobs = 2", "")
+	stalled, other, input := b.devices[0], b.devices[1], newInput(smallRowCount)
+	require.NoError(t, os.Remove(filepath.Join(b.directory, "devices", stalled.name, "key.pem")))
+	b.stalledSeconds = 2
+	b.startInProcess()
+	b.waitUntilSubscribed()
+	for index := range 4 {
+		b.publishJob(stalled, fmt.Sprint("/key=", index), input)
+	}
+	b.publishJob(other, "/key=a", input)
+	b.verifyCertificate(b.takeReply(other, "/a"), input)
+	require.Equal(t, "too_many_jobs", parseNotice(t, b.takeReply(stalled, "/3")).Code)
+}
+
 func TestReplacedKeyIsUsedWithoutARestart(t *testing.T) {
 	f := newFixture(t)
 	device, input := f.addDevice(), newInput(smallRowCount)
@@ -43,6 +60,26 @@ func TestReplacedKeyIsUsedWithoutARestart(t *testing.T) {
 	f.enrollDevices("--replace")
 	f.waitForStatusCode(http.StatusNotFound, device, "/v1/jobs/a")
 	require.EqualValues(t, 2, f.runJob(device, "", input).JobID.Sequence)
+}
+
+func TestReplacedKeyKeepsTheOrderOfWaitingJobs(t *testing.T) {
+	const jobCount = 30
+	f := newFixture(t)
+	device, input := f.addDevice(), newInput(largeRowCount)
+	f.startInProcess()
+	f.runJob(device, "", input)
+	f.uplink.setFilter(isAnyAddress)
+	for index := range jobCount {
+		f.queueJob(device, fmt.Sprint(index), input)
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "devices", device.name)))
+	device.token = strings.TrimSpace(f.runCommand("", "gateway", "add", "--config", f.configPath, "--name", device.name, "--kernel", "cold-chain"))
+	f.enrollDevices("--replace")
+	f.uplink.setFilter(nil)
+	for index := range jobCount {
+		f.waitForStatusCode(http.StatusOK, device, fmt.Sprint("/v1/jobs/", index))
+		require.EqualValues(t, index+2, f.collectJob(device, fmt.Sprint(index), input).JobID.Sequence)
+	}
 }
 
 // smallDisk has capacityBytes for input files.

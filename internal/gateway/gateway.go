@@ -33,6 +33,8 @@ type Options struct {
 	// FS holds the data directory, and Dialer connects to the port. Each may be nil for the operating system's.
 	FS     vfs.FS
 	Dialer client.Dialer
+	// StalledSeconds is that of outbox.Options.
+	StalledSeconds int64
 }
 
 type gateway struct {
@@ -69,7 +71,7 @@ func Run(ctx context.Context, settings *config.Gateway, options Options) error {
 		FS: options.FS, Directory: settings.DataDirectory, Client: g.client, LoadIdentity: g.devices.LoadIdentity, Logger: options.Logger,
 		NewClient:        func() *client.Client { return client.New(g.client.GetManifest(), clientOptions) },
 		InputMemoryBytes: int64(settings.InputMemoryMiB) << 20, MinFreeBytes: uint64(settings.MinFreeMiB) << 20, Retention: settings.Retention.Duration,
-		MaxOpenJobs: int(settings.MaxOpenJobs), MaxDeviceOpenJobs: int(settings.MaxDeviceOpenJobs),
+		MaxOpenJobs: int(settings.MaxOpenJobs), MaxDeviceOpenJobs: int(settings.MaxDeviceOpenJobs), StalledSeconds: options.StalledSeconds,
 	}); err != nil {
 		return err
 	}

@@ -97,6 +97,7 @@ type fixture struct {
 	tlsConfig                      *tls.Config
 	uplink                         *uplink
 	disk                           *limitedDisk
+	stalledSeconds                 int64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -246,7 +247,7 @@ func (f *fixture) startInProcess(edits ...func(*config.Gateway)) (stop func()) {
 		edit(settings)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	result, options := make(chan error, 1), gateway.Options{Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)), FS: f.disk, Dialer: f.uplink}
+	result, options := make(chan error, 1), gateway.Options{Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)), FS: f.disk, Dialer: f.uplink, StalledSeconds: f.stalledSeconds}
 	go func() { result <- gateway.Run(ctx, settings, options) }()
 	stop = sync.OnceFunc(func() {
 		f.httpClient.CloseIdleConnections()

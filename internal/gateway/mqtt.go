@@ -155,7 +155,9 @@ func (s *mqttSource) handleMessage(received paho.PublishReceived) (bool, error) 
 	job, key, err := s.acceptMessage(deviceName, options, message, arrived)
 	for delay := ackInterval; isTemporary(err); delay = min(2*delay, brokerRetryInterval) {
 		// The broker keeps this message and the later ones.
-		s.reportWaiting(err)
+		if s.reportWaiting(err); delay == brokerRetryInterval {
+			s.outbox.ProbePort(link.ctx)
+		}
 		if !precisetimer.SleepUnlessCanceled(link.ctx, delay) {
 			link.hasSkippedMessage = true
 			return true, nil

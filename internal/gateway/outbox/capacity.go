@@ -1,12 +1,15 @@
 package outbox
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/client"
+	"github.com/kaldmark-port/tallyport/record"
 )
 
 // This file decides whether a new job fits. The disk must have room for all that the open jobs may still write, and no
@@ -15,11 +18,11 @@ import (
 const (
 	// resultBytes is the disk space that an open job keeps for its result.
 	resultBytes = 4 << 10
-	// stalledSeconds is the number of seconds in which only others' jobs have ended, after which a device counts as stalled.
+	// stalledSeconds is the number of seconds in which the port could serve only others, after which a device counts as stalled.
 	stalledSeconds = 120
 )
 
-// progressClock counts the seconds in which a job has ended, so it stands still in an outage. It is safe for concurrent use.
+// progressClock counts the seconds in which a job has ended or ProbePort has succeeded, so it stands still in an outage. It is safe for concurrent use.
 type progressClock struct{ seconds, lastUnixSeconds atomic.Int64 }
 
 // recordEnd returns the new time.
@@ -28,6 +31,29 @@ func (c *progressClock) recordEnd() int64 {
 		return c.seconds.Add(1)
 	}
 	return c.seconds.Load()
+}
+
+// ProbePort counts this second toward ErrDeviceStalled if another device's job could run now. It is for a source whose waiting
+// submission holds back those of other devices, so that no job may end.
+func (o *Outbox) ProbePort(ctx context.Context) {
+	if o.regularJobCount.Load() >= int64(o.options.MaxOpenJobs) || o.CheckDisk() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	if status, err := o.options.Client.GetStatus(ctx); err == nil && canRunJobs(status) {
+		o.progress.recordEnd()
+	}
+}
+
+func canRunJobs(status *client.Status) bool {
+	var ownerCount int
+	for _, owner := range status.Owners {
+		if owner.WorkersUp > 0 {
+			ownerCount++
+		}
+	}
+	return status.Ready && ownerCount >= record.VoteQuorum
 }
 
 // CheckDisk returns ErrDiskFull while new jobs are refused for that reason.
@@ -49,7 +75,7 @@ func (d *device) checkCapacity(mayExceedDeviceLimit bool) error {
 	switch isExcess := d.openCount >= options.MaxDeviceOpenJobs; {
 	case errors.Is(d.dispatchError, client.ErrUnauthorized):
 		return d.dispatchError
-	case isExcess && o.progress.seconds.Load()-d.progressSeconds >= stalledSeconds:
+	case isExcess && o.progress.seconds.Load()-d.progressSeconds >= cmp.Or(options.StalledSeconds, stalledSeconds):
 		return fmt.Errorf("%w: the limit for a device is %d, and %w", ErrTooManyJobs, options.MaxDeviceOpenJobs, ErrDeviceStalled)
 	case isExcess && (!mayExceedDeviceLimit || o.excessJobCount.Load() >= int64(options.MaxOpenJobs)):
 		return fmt.Errorf("%w: the limit for a device is %d", ErrTooManyJobs, options.MaxDeviceOpenJobs)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kaldmark-port/tallyport/client"
 )
 
 func TestOnlyADeviceThatOthersOvertakeIsStalled(t *testing.T) {
@@ -31,4 +33,11 @@ func TestOnlyADeviceThatOthersOvertakeIsStalled(t *testing.T) {
 		waiting.closeJob(new(Job))
 		require.NotErrorIs(t, waiting.checkCapacity(true), ErrDeviceStalled)
 	})
+}
+
+func TestAnOutageDoesNotCountAsAPortThatRunsJobs(t *testing.T) {
+	owners := []client.OwnerStatus{{WorkersUp: 1}, {WorkersUp: 1}, {WorkersUp: 9}, {}}
+	require.True(t, canRunJobs(&client.Status{Ready: true, Owners: owners}))
+	require.False(t, canRunJobs(&client.Status{Owners: owners}))
+	require.False(t, canRunJobs(&client.Status{Ready: true, Owners: owners[1:]}))
 }

@@ -14,6 +14,8 @@ const maxUnackedJobs = 256
 type device struct {
 	outbox *Outbox
 	name   string
+	// unackedMemory is the device's budget of unackedmemory.go.
+	unackedMemory *memoryBudget
 	// Only the dispatcher uses the next three fields. sender is nil until the first job.
 	sender *client.Device
 	// keyCount counts the senders that the device has had.
@@ -33,6 +35,10 @@ type device struct {
 	// queue holds the open jobs that the SDK does not have. Only the dispatcher removes one.
 	queue         []*Job
 	isDispatching bool
+	// isDraining is true from a denial until the SDK has answered all unacked jobs. Its deniedJobs then return to the start of
+	// queue, so that no later job overtakes them under a new key.
+	isDraining bool
+	deniedJobs []*Job
 	// unwrittenJobs holds the open jobs of Submission.IsOrdered whose entries lack their inputs, in the order of Accept.
 	unwrittenJobs []*Job
 	// dispatchError is the result of the dispatcher's last step. denied is closed while that is client.ErrUnauthorized.

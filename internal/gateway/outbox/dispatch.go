@@ -30,7 +30,10 @@ func (d *device) startDispatcher() {
 }
 
 func (d *device) canDispatch() bool {
-	return len(d.queue) > 0 && d.unackedCount < maxUnackedJobs && d.outbox.ctx.Err() == nil
+	if d.isDraining && d.unackedCount > 0 {
+		return false
+	}
+	return len(d.queue)+len(d.deniedJobs) > 0 && d.unackedCount < maxUnackedJobs && d.outbox.ctx.Err() == nil
 }
 
 func (d *device) runDispatcher() {
@@ -39,6 +42,9 @@ func (d *device) runDispatcher() {
 		if d.outbox.ctx.Err() != nil {
 			return
 		} else if errors.Is(err, client.ErrUnauthorized) {
+			d.mutex.Lock()
+			d.isDraining = true
+			d.mutex.Unlock()
 			if isNew, _ := d.openSender(); isNew { // A device whose key is unreadable stays denied.
 				continue
 			}
@@ -66,6 +72,12 @@ func (d *device) listNextJobs() []*Job {
 	defer d.mutex.Unlock()
 	if d.isDispatching = d.canDispatch(); !d.isDispatching {
 		return nil
+	}
+	if d.isDraining {
+		d.mutex.Unlock()
+		d.unloadQueuedJobs() // They may hold the memory that deniedJobs need.
+		d.mutex.Lock()
+		d.queue, d.deniedJobs, d.isDraining = append(d.deniedJobs, d.queue...), nil, false
 	}
 	return slices.Clone(d.queue[:min(len(d.queue), maxUnackedJobs-d.unackedCount)])
 }
@@ -228,7 +240,9 @@ func (d *device) startJob(job *Job) bool {
 		case client.EventAck:
 			d.recordAnswer(job, event.JobID.Sequence)
 		case client.EventOutcome, client.EventError:
-			if event.Err != nil {
+			if errors.Is(event.Err, client.ErrUnauthorized) && d.returnDeniedJob(job) {
+				return
+			} else if event.Err != nil {
 				d.recordAnswer(job, 0)
 			} else {
 				d.recordAnswer(job, event.JobID.Sequence)
@@ -258,6 +272,21 @@ func (d *device) startJob(job *Job) bool {
 	return true
 }
 
+// returnDeniedJob reports false if job has an ack. The SDK denies jobs in the order of their dispatch.
+func (d *device) returnDeniedJob(job *Job) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !job.isUnacked {
+		return false
+	}
+	d.deniedJobs, d.isDraining = append(d.deniedJobs, job), true
+	d.outbox.goroutines.Go(func() {
+		job.unloadInput()
+		d.recordAnswer(job, 0)
+	})
+	return true
+}
+
 // recordAnswer follows the ack of job under sequence, or an error if that is 0. Only its first call for a handle has an effect.
 func (d *device) recordAnswer(job *Job, sequence uint64) {
 	d.mutex.Lock()
@@ -277,6 +306,7 @@ func (d *device) recordAnswer(job *Job, sequence uint64) {
 			d.nextSequence = max(d.nextSequence, sequence+1)
 		}
 		job.ackedSequence = sequence
+		job.releaseUnackedMemory()
 	}
 	d.startDispatcher()
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldmark-port/tallyport/certificate"
@@ -42,6 +43,9 @@ type Job struct {
 	refusal              string
 	// ackedSequence is 0 unless this process has seen an ack.
 	ackedSequence uint64
+
+	// unackedReservation is set from loadInput until the ack, or until the input is released.
+	unackedReservation atomic.Pointer[unackedReservation]
 
 	// storeMutex serializes Store and finish, which wait for the disk. It is taken before mutex.
 	storeMutex sync.Mutex
@@ -200,6 +204,9 @@ func (j *Job) writeEntry() error {
 func (j *Job) releaseInput() {
 	j.device.outbox.receiveMemory.Release(j.receiveBytes)
 	j.device.outbox.sendMemory.Release(j.sendBytes)
+	if j.sendBytes > 0 {
+		j.releaseUnackedMemory()
+	}
 	j.input, j.receiveBytes, j.sendBytes = nil, 0, 0
 }
 
@@ -209,16 +216,12 @@ func (j *Job) loadInput(waits bool) (isLoaded bool, err error) {
 	o := j.device.outbox
 	j.mutex.Lock()
 	hasMemory, neededBytes := j.sendBytes > 0, min(int64(j.entry.inputBytes)+jobOverheadBytes, o.sendMemoryBytes)
+	kernel := kernelKey{j.entry.kernel, j.entry.kernelVersion}
 	j.mutex.Unlock()
-	switch {
-	case hasMemory:
+	if hasMemory {
 		return true, nil
-	case waits:
-		if err := o.sendMemory.Acquire(o.ctx, neededBytes); err != nil {
-			return false, err
-		}
-	case !o.sendMemory.TryAcquire(neededBytes):
-		return false, nil
+	} else if !j.reserveMemory(kernel, neededBytes, waits) {
+		return false, o.ctx.Err()
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
@@ -243,6 +246,7 @@ func (j *Job) unloadInput() {
 	defer j.storeMutex.Unlock()
 	j.mutex.Lock()
 	j.device.outbox.sendMemory.Release(j.sendBytes)
+	j.releaseUnackedMemory()
 	j.sendBytes = 0
 	j.mutex.Unlock()
 	j.releaseStoredInput()

@@ -42,7 +42,7 @@ var (
 	// ErrTooManyJobs reports a device or an outbox at its limit of open jobs.
 	ErrTooManyJobs = errors.New("too many open jobs")
 	// ErrDeviceStalled comes with ErrTooManyJobs if waiting for room may never end, as when no worker has the device's kernel.
-	ErrDeviceStalled = errors.New("none of its jobs ends, although those of others do")
+	ErrDeviceStalled = errors.New("none of its jobs ends, although the port serves others")
 	// ErrInputTooLarge reports an input above the limit that was given to ReadInput.
 	ErrInputTooLarge = errors.New("the input is too large")
 	// ErrIncompleteInput reports an error of the source that was given to ReadInput.
@@ -51,7 +51,7 @@ var (
 	ErrNotFound = errors.New("no job has this key")
 )
 
-// Options configures an Outbox. Every field is required.
+// Options configures an Outbox. Every field but the last is required.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -68,6 +68,8 @@ type Options struct {
 	Retention                      time.Duration
 	MaxOpenJobs, MaxDeviceOpenJobs int
 	Logger                         *slog.Logger
+	// StalledSeconds replaces stalledSeconds unless it is 0.
+	StalledSeconds int64
 }
 
 // Outbox holds the open jobs and the recent results. It is safe for concurrent use.
@@ -79,6 +81,8 @@ type Outbox struct {
 	// inputs could take the memory that the jobs before them need.
 	receiveMemory, sendMemory *semaphore.Weighted
 	sendMemoryBytes           int64
+	// kernelBudgets maps a kernelKey to its *memoryBudget.
+	kernelBudgets sync.Map
 	// lastIndex numbers jobs and input files.
 	lastIndex atomic.Uint64
 	counters  counters
@@ -154,7 +158,7 @@ func (o *Outbox) getDevice(name string) *device {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.devices[name] == nil {
-		o.devices[name] = &device{outbox: o, name: name, jobs: map[string]*Job{}, denied: make(chan struct{})}
+		o.devices[name] = &device{outbox: o, name: name, unackedMemory: newMemoryBudget(o.sendMemoryBytes * deviceMemoryPercent / 100), jobs: map[string]*Job{}, denied: make(chan struct{})}
 	}
 	return o.devices[name]
 }
