@@ -1,6 +1,7 @@
 package userkernel
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,8 +24,8 @@ import (
 const (
 	// maxFetchInterval bounds the delay between two fetches of one kernel, which doubles from scanInterval.
 	maxFetchInterval = 5 * time.Minute
-	// After maxFailedFetches in a row, the log no longer waits for this worker's offer.
-	maxFailedFetches = 4
+	// Once fetches have failed for maxFailureDuration, the log no longer waits for this worker's offer.
+	maxFailureDuration = 10 * time.Second
 )
 
 // SetApprovals takes all approvals of the worker's own owner, and retains them. Until the first call, the
@@ -87,24 +88,27 @@ func (i *installer) followApprovals(ctx context.Context) {
 // maintainInstallation fetches the kernel whenever its directory is missing, until ctx ends.
 func (i *installer) maintainInstallation(ctx context.Context, approved installation) {
 	directory, fetchInterval := filepath.Join(i.Host.InstallDirectory, approved.digest.String()), scanInterval
-	failureCount := 0
+	// firstFetchTime is zero unless a fetch is due.
+	var firstFetchTime time.Time
+	var isReported bool
 	endFailures := func() {
-		if failureCount >= maxFailedFetches {
+		if isReported {
 			i.reportFailure(directory, false)
 		}
-		failureCount = 0
+		firstFetchTime, isReported = time.Time{}, false
 	}
 	defer endFailures()
 	for ctx.Err() == nil {
 		delay := scanInterval
 		if _, err := os.Stat(directory); err != nil {
 			delay, fetchInterval = fetchInterval, min(2*fetchInterval, maxFetchInterval)
+			firstFetchTime = cmp.Or(firstFetchTime, time.Now())
 			if err := Fetch(ctx, approved.source, approved.digest, directory); err == nil {
 				i.Logger.Info("kernel is installed", "digest", approved.digest, "source", approved.source)
 				endFailures()
 			} else if ctx.Err() == nil {
 				i.Logger.Error("kernel is not installed", "digest", approved.digest, "error", err, "retry_in", delay)
-				if failureCount++; failureCount >= maxFailedFetches {
+				if isReported = time.Since(firstFetchTime) >= maxFailureDuration; isReported {
 					i.reportFailure(directory, true)
 				}
 			}
