@@ -39,6 +39,8 @@ const (
 	maxDecodedBytes = 768 << 20
 	// largePixelCount is the size from which the garbage of one image could add much to the memory of the next.
 	largePixelCount = 8_000_000
+	// maxDecodeMs is the part of timeout_ms for decoding the images of one job. The cost counts their bytes, which do not bound that time.
+	maxDecodeMs = 4000
 )
 
 // UndefinedMessage explains the rejection of an image for which Result.IsUndefined is set.
@@ -208,6 +210,15 @@ func (k *Kernel) runPreciseGraph(input []float32) (_ Result, err error) {
 
 // RunNamed returns the outputs for the images of one job, or the rejection of the first that has one.
 func (k *Kernel) RunNamed(parameters string, names []string, files [][]byte) ([]byte, error) {
+	var decodeUnits int64
+	for _, file := range files {
+		if header, err := raster.InspectWithLimit(file, maxDecodedBytes); err == nil && header.Width*header.Height <= maxPixelCount {
+			decodeUnits += header.DecodeUnits
+		}
+	}
+	if decodeMs := decodeUnits / work.UnitsPerMs; len(files) > 1 && decodeMs > maxDecodeMs {
+		return json.Marshal(work.Rejectf(work.CodeInputTooLarge, "decoding the images takes %d ms; the limit for one job is %d ms", decodeMs, maxDecodeMs))
+	}
 	result, preciseImageCount := namedOutput{Inputs: map[string]json.RawMessage{}}, 0
 	for index, name := range names {
 		output, err := k.computeOutput(parameters, files[index], &preciseImageCount)

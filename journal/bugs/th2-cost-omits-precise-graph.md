@@ -10,4 +10,6 @@ Found by a model that wrote none of the code. Of 200 night photos for a ResNet-5
 
 **Test.** `TestCostAndTimeoutCoverThePreciseGraph` and `TestProgramMeasuresBothGraphs`.
 
-**Cost.** That model's `cost_ms` rose from 21 to 349, also for daylight photos, and shares and the ledger count it.
+**Cost.** That model's `cost_ms` rose from 21 to between 330 and 390, also for daylight photos, and shares and the ledger count it.
+
+With 14 slots on 4 cores, two runs certified all 200 photos, in 138 and 153 s. In a third, other clusters shared those cores, and 85 jobs failed: no cost covers slots that the machine does not have.

@@ -150,7 +150,10 @@ func (b *builder) fitTimeout(usage onnxkernel.Usage) (costMs uint32, _ error) {
 			usage.FastTime.Milliseconds(), imageCount, maxModelTime.Milliseconds())
 	}
 	if usage.PreciseTime > 0 {
-		if b.settings.MaxPreciseImages = min(int(max(spareTime-usage.LoadTime, 0)/usage.PreciseTime), imageCount); b.settings.MaxPreciseImages > 0 {
+		b.settings.MaxPreciseImages = 0
+		if spareTime -= usage.LoadTime; spareTime >= usage.PreciseTime {
+			// A job can be split, unlike an image, so further runs must fit in half of maxModelTime.
+			b.settings.MaxPreciseImages = min(max(int((spareTime-maxModelTime/2)/usage.PreciseTime), 1), imageCount)
 			imageTime += usage.PreciseTime
 		}
 	}

@@ -1,12 +1,18 @@
 package builder
 
 import (
+	"bytes"
+	"encoding/binary"
+	"image"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
 	"github.com/kaldmark-port/tallyport/internal/onnxkernel"
 )
 
@@ -20,11 +26,11 @@ func TestCostAndTimeoutCoverThePreciseGraph(t *testing.T) {
 	require.NoError(t, err)
 	b.MaxNamedInputs = 4
 	for _, testCase := range []struct {
-		preciseMs         time.Duration
+		preciseMs         int
 		costMs            uint32
 		preciseImageCount int
-	}{{400, 501, 4}, {1500, 1601, 2}, {4000, 4101, 1}, {4200, 101, 0}} {
-		costMs, err := b.fitTimeout(onnxkernel.Usage{FastTime: 100 * time.Millisecond, PreciseTime: testCase.preciseMs * time.Millisecond, LoadTime: time.Second / 2})
+	}{{400, 501, 4}, {700, 801, 2}, {4000, 4101, 1}, {4200, 101, 0}} {
+		costMs, err := b.fitTimeout(onnxkernel.Usage{FastTime: 100 * time.Millisecond, PreciseTime: time.Duration(testCase.preciseMs) * time.Millisecond, LoadTime: time.Second / 2})
 		require.NoError(t, err)
 		require.Equal(t, testCase.costMs, costMs)
 		kernel, err := onnxkernel.Open(b.directory)
@@ -53,4 +59,15 @@ func TestProgramMeasuresBothGraphs(t *testing.T) {
 	usage, err := b.measureUsage(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, usage.PreciseTime)
+}
+
+func TestJobWhoseDecodingExceedsTheTimeoutIsRejected(t *testing.T) {
+	kernel, err := onnxkernel.Open(mobileNet.OutputDirectory)
+	require.NoError(t, err)
+	defer kernel.Close()
+	file := sample.EncodeJPEG(image.NewYCbCr(image.Rect(0, 0, 16, 16), image.YCbCrSubsampleRatio420), 90)
+	binary.BigEndian.PutUint32(file[bytes.Index(file, []byte("\xff\xc0"))+5:], 7000<<16|7000)
+	output, err := kernel.RunNamed("", strings.Split("abcdefghijklmnop", ""), slices.Repeat([][]byte{file}, 16))
+	require.NoError(t, err)
+	require.Contains(t, string(output), `the limit for one job is 4000 ms","code":"input_too_large"`)
 }
