@@ -3,7 +3,7 @@
 ## Problem
 
 Ordering the votes and their proof took [38 to 73%](second-pass.md#is-direct-certification-called-for) of a typical attacked job, and two liars keep that at three and a half rounds and a delay.
-Five seats' signatures need one round trip and a sync. Rules version 51 has [removed them](bugs/fo1-direct-certificate-contradicts-log.md). `docs/direct-certificates.md` of adaefac2 has the protocol.
+Five seats' signatures need one round trip and a sync. Rules version 52 has [removed them](bugs/fo1-direct-certificate-contradicts-log.md). `docs/direct-certificates.md` of adaefac2 has the protocol.
 
 ## What differs from the first design
 

@@ -11,7 +11,7 @@ import (
 
 // RulesVersion is the version of the rules that this program implements: the records and snapshots
 // that the scheduler computes from a log, and the outputs of the built-in kernels.
-const RulesVersion = 51
+const RulesVersion = 52
 
 // Defaults for a new consortium.
 const (

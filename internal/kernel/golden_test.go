@@ -79,7 +79,7 @@ func TestGoldenOutputs(t *testing.T) {
 
 // Seats with equal rules run side by side, so their workers must compute equal outputs.
 func TestRevisionChangesOnlyWithTheRulesVersion(t *testing.T) {
-	revisionByRulesVersion := map[int]int{1: 1, 2: 2, 3: 2, 4: 2, 5: 2, 6: 2, 7: 2, 8: 2, 9: 2, 10: 2, 11: 2, 12: 2, 13: 3, 14: 3, 15: 3, 16: 3, 17: 3, 18: 3, 19: 3, 20: 3, 21: 3, 22: 3, 23: 3, 24: 3, 25: 3, 26: 3, 27: 3, 28: 4, 29: 4, 30: 4, 31: 4, 32: 4, 33: 4, 34: 4, 35: 4, 36: 4, 37: 4, 38: 4, 39: 4, 40: 4, 41: 4, 42: 4, 43: 4, 45: 4, 46: 4, 47: 4, 48: 4, 49: 4, 50: 4, 51: 5}
+	revisionByRulesVersion := map[int]int{1: 1, 2: 2, 3: 2, 4: 2, 5: 2, 6: 2, 7: 2, 8: 2, 9: 2, 10: 2, 11: 2, 12: 2, 13: 3, 14: 3, 15: 3, 16: 3, 17: 3, 18: 3, 19: 3, 20: 3, 21: 3, 22: 3, 23: 3, 24: 3, 25: 3, 26: 3, 27: 3, 28: 4, 29: 4, 30: 4, 31: 4, 32: 4, 33: 4, 34: 4, 35: 4, 36: 4, 37: 4, 38: 4, 39: 4, 40: 4, 41: 4, 42: 4, 43: 4, 45: 4, 46: 4, 47: 4, 48: 4, 49: 4, 50: 4, 51: 5, 52: 5}
 	require.Equal(t, revisionByRulesVersion[manifest.RulesVersion], kernel.Revision)
 }
 

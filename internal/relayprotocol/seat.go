@@ -15,7 +15,7 @@ import (
 
 // SeatProtocol is the ALPN name of a worker's connection to a seat of any owner. The worker proves its enrolled key.
 // It has the rules version in which the messages, or the entries of the log in them, last changed. Across later ones, workers upgrade in their own time.
-const SeatProtocol = "tallyport-carrier/51"
+const SeatProtocol = "tallyport-carrier/52"
 
 // Both sides of such a connection use these.
 const (

@@ -17,8 +17,8 @@ const (
 	snapshotVersion = manifest.RulesVersion
 	// minSnapshotVersion is the oldest version with the present layout. A field that a later version adds must be decoded only from that version on.
 	minSnapshotVersion = directJobsVersion
-	formerKeysVersion  = 51
-	departureVersion   = 51
+	formerKeysVersion  = 52
+	departureVersion   = 52
 )
 
 // ErrOpenJobs reports a snapshot of version 1 that has jobs. Only that version's rules and kernels can finish them.

@@ -1,6 +1,6 @@
 # FO1, CO2, DC1: a direct certificate could contradict the log, and a direct job could stay open
 
-State: fixed from rules version 51. Certificates that rules version 50 issued keep the weakness.
+State: fixed from rules version 52. Certificates that rules version 50 issued keep the weakness.
 
 FO1 and CO2 were found by models that wrote none of the code. DC1 was known.
 
@@ -27,7 +27,7 @@ The verifiers still accept stored direct certificates, and say what those do not
 
 **Tests.** `TestEveryCertificateIsThatOfTheLog`, `TestVerifyStatesTheLimitOfADirectCertificate`, and the summaries' tests in JavaScript and Python. `TestRestoreReadsADirectJobAndAWaitingRequest` reads a real snapshot of rules 50.
 
-**Cost.** Rules version 51, and one pass through the log for jobs whose seats are distant. This change alone, on 32 idle cores, with three alternating runs of each scenario on seed 41:
+**Cost.** Rules version 52, and one pass through the log for jobs whose seats are distant. This change alone, on 32 idle cores, with three alternating runs of each scenario on seed 41:
 
 | Scenario | Before | After |
 |---|---|---|

@@ -11,5 +11,5 @@ Counting only `Approved`, as suggested, would have left pinned versions open, an
 
 `kernel rollback` by an owner that had never approved a released version recorded an approval, which kept it released. It now only withdraws that owner's support.
 
-**Tests.** The rule workload `rollbacks`, and `TestUninstallKeepsTheRollbackOfAPinnedVersion`. **Cost.** Rules version 51, and a list in the snapshot.
+**Tests.** The rule workload `rollbacks`, and `TestUninstallKeepsTheRollbackOfAPinnedVersion`. **Cost.** Rules version 52, and a list in the snapshot.
 An uninstall under rules 50 is not in that list, so repeat it if a worker of that owner has been down since.

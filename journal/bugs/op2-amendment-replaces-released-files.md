@@ -9,4 +9,4 @@ Found by a model that wrote none of the code. Two valid certificates for one inp
 **Fix.** The log rejects an amendment that newly pins a released name and version with another digest, and `manifest submit` prints that. From an amendment's acceptance until its epoch begins, the log also ignores approvals of other files under a version that it pins.
 A conflict that is in the manifest already blocks no further amendment.
 
-**Tests.** `TestAmendmentGivesNoReleasedVersionOtherFiles`, `TestAmendmentAndReleaseGiveAVersionOneDigest`. **Cost.** Rules version 51. A draft for an ended release fails only when it is submitted, after its signatures.
+**Tests.** `TestAmendmentGivesNoReleasedVersionOtherFiles`, `TestAmendmentAndReleaseGiveAVersionOneDigest`. **Cost.** Rules version 52. A draft for an ended release fails only when it is submitted, after its signatures.

@@ -13,7 +13,7 @@ Counting every approval as a pending offer, as suggested, would make a new versi
 Reporting a fetch as pending leaves the time before the worker knows its approvals.
 
 **Tests.** The rule workload `retained-offers`, and `TestRegistryReportsAnApprovedKernelWhoseVectorsFail`.
-**Cost.** Rules version 51. If all workers lose a kernel and its source is gone too, its jobs, and their devices' later ones, wait for about 15 s, or 30 s if the source is silent, before they fail or the default changes.
+**Cost.** Rules version 52. If all workers lose a kernel and its source is gone too, its jobs, and their devices' later ones, wait for about 15 s, or 30 s if the source is silent, before they fail or the default changes.
 
 ## TE1 to TE3: faults of the first fix
 

@@ -12,4 +12,4 @@ Votes, receipts and heartbeats go to the accepted run. A run that was never acce
 
 **Tests.** `TestCopiesOfAKeyEndNoRunOfItsHolder`, also for the relay's own key, and `TestOfferForACopyOfTheKeyGetsNoReply`.
 
-**Cost.** One byte in each reply, under rules version 51. An offer to a copy waits for the reply timeout, as for any silent worker.
+**Cost.** One byte in each reply, under rules version 52. An offer to a copy waits for the reply timeout, as for any silent worker.

@@ -17,4 +17,4 @@ To keep the old state until the last checkpoint is published was rejected: it wo
 
 **Test.** `TestDeviceOfAReplacedOwnerCollectsOnlyItsOwnJobs`, `TestDepartedKeyAuthorizesNothingElseAndExpires`. `TestOwnersReplaceAMemberUnderLoad` expects the feed to fail.
 
-**Cost.** 8 bytes for each owner in a snapshot, from rules version 51 on.
+**Cost.** 8 bytes for each owner in a snapshot, from rules version 52 on.

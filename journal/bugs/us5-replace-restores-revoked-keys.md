@@ -8,7 +8,7 @@ Found by a model that wrote none of the code.
 
 **Cause.** The log forgot a revoked key, so the seat could not tell it from a new one.
 
-**Fix.** From rules 51 on, each name has a Bloom filter of 32 bytes with the keys that it has lost, by revocation or by replacement. It is bounded, and has no false negatives. A CSV's rows with such keys are skipped and listed,
+**Fix.** From rules 52 on, each name has a Bloom filter of 32 bytes with the keys that it has lost, by revocation or by replacement. It is bounded, and has no false negatives. A CSV's rows with such keys are skipped and listed,
 with or without `--replace`, and the other rows are enrolled. A key that changes between that check and the enrollment ends the request. `--name` with `--replace` still restores a key on purpose.
 A name that is revoked at the upgrade gets a full filter, since its key is unknown. A key that was replaced before the upgrade is not known either, and is not skipped.
 

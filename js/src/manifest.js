@@ -11,7 +11,7 @@ import { parseTOML } from "./toml.js";
 /** @typedef {ManifestFields & {id: import("./bytes.js").Bytes}} Manifest */
 
 export const OWNER_COUNT = 7;
-const MAX_RULES_VERSION = 51;
+const MAX_RULES_VERSION = 52;
 
 const decodeManifestOwner = defineObject(
   {

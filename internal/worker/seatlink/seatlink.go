@@ -21,7 +21,7 @@ import (
 
 // Version is the rules version in which the messages last changed. Across later ones, workers upgrade in their own time.
 // Status.KernelRevision keeps a seat from signing the outputs of other kernels.
-const Version = 51
+const Version = 52
 
 // Protocol is the link's ALPN name.
 var Protocol = FormatProtocol(Version)
