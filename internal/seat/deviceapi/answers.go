@@ -107,6 +107,8 @@ func (b *answerBuilder) recheckSignature(to *subscription) bool {
 		}
 		if b.lastFailure != nil {
 			b.addAnswer(to, convertVerdict(*b.lastFailure))
+		} else if b.server.isUnusedDepartedID(&to.query) {
+			b.addAnswer(to, convertVerdict(verdictNotEnrolled))
 		}
 	}
 	return !to.ended

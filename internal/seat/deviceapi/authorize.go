@@ -53,6 +53,11 @@ func (s *Server) findDepartedKey(query *deviceprotocol.Query) record.PublicKey {
 	return s.config.FindDepartedKey(record.DeviceID{Owner: signer.Owner, Name: signer.Name})
 }
 
+// isUnusedDepartedID reports whether query collects a job that its departed signer can no longer submit. No event would end that subscription.
+func (s *Server) isUnusedDepartedID(query *deviceprotocol.Query) bool {
+	return !query.Kind.IsSubmit() && s.findDepartedKey(query) != record.PublicKey{} && !s.isSequenceUsed(query.JobID)
+}
+
 func getSigner(query *deviceprotocol.Query) record.Principal {
 	if !query.Kind.IsSubmit() {
 		return query.Principal

@@ -2,6 +2,7 @@ package deviceapi_test
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -22,7 +23,12 @@ func TestDeviceOfAReplacedOwnerCollectsOnlyItsOwnJobs(t *testing.T) {
 		}
 		waiting := openStream(submission)
 		waiting.requireKinds(deviceprotocol.AnswerAck)
+		unusedCollection := f.buildCollection(departed, 0, successor.Request.JobID)
+		waitingForUnusedID := openStream(unusedCollection)
+		synctest.Wait()
 		f.Log.ReserveDevice(departed.principal)
+		waitingForUnusedID.requireKinds(deviceprotocol.AnswerUnauthorized)
+		openStream(unusedCollection).requireKinds(deviceprotocol.AnswerUnauthorized)
 		f.uploadInput(submission.Request)
 		waiting.requireKinds(deviceprotocol.AnswerOutcome)
 		openStream(submission).requireKinds(deviceprotocol.AnswerAck, deviceprotocol.AnswerOutcome)

@@ -358,6 +358,8 @@ func (s *session) checkCollections(collections []*subscription) []intake.Verdict
 		switch query := queries[index]; {
 		case failure != nil:
 			verdicts[index] = *failure
+		case s.server.isUnusedDepartedID(query):
+			verdicts[index] = verdictNotEnrolled
 		case !isOwnJob(query) && !s.server.MayRead(query.Principal, query.JobID.Device):
 			verdicts[index] = verdictOtherOwner
 		default:
