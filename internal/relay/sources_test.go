@@ -129,3 +129,15 @@ func TestRecoveringSeatDoesNotUndoItsOwnRevocationOfAWorker(t *testing.T) {
 	d.sendUpdate(2000, d.newFirstUpdate(), 0)
 	require.Nil(t, d.Directory.FindWorker(revoked))
 }
+
+func TestDuplicateAndOutOfRangeIndexesOfRivalsChangeNothing(t *testing.T) {
+	d, listed, outOfRange := newDirectoryTest(), record.WorkerID{Owner: 3}, record.WorkerID{Owner: 3, Index: 9}
+	forged, revocation := d.newFirstUpdate(), relayprotocol.WorkerState{Endpoint: record.Endpoint{Worker: listed}}
+	forged.Workers = append(forged.Workers, revocation, revocation, revocation)
+	forged.Workers = append(forged.Workers, listWorkerStates(outOfRange, outOfRange, outOfRange)...)
+	d.sendUpdate(5000, d.newFirstUpdate(), 1, 2)
+	d.sendUpdate(5000, forged, 5, 6, 5, 6)
+	require.NotNil(t, d.Directory.FindWorker(listed))
+	require.Nil(t, d.Directory.FindWorker(outOfRange))
+	require.Len(t, d.Directory.fleet[listed.Owner], 1)
+}

@@ -98,6 +98,9 @@ func (r *Relay) HandleDeadlines(now time.Duration) {
 		case j.hasEnded:
 			r.removeJob(j)
 		case isDue(j.expiresAt) && j.isSent && !r.carriers.isConnected():
+			if j.Subscriber.Link != nil {
+				r.emit(ReportUnavailable{j.Subscriber})
+			}
 			r.denyJob(j, deviceprotocol.Answer{Kind: deviceprotocol.AnswerUnknown}) // The device may still reach the seats.
 		case isDue(j.expiresAt):
 			r.denyJob(j, newRefusal(overloadRetryAfterMs, j.describeTimeout()))

@@ -39,9 +39,14 @@ func TestReplicaWithoutItsSeatDialsTheOthers(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		// Each worker has asked every seat for its epochs.
 		require.EqualValues(t, 1, networks[2].dialCount.Swap(0))
-		require.Greater(t, networks[1].dialCount.Swap(0), int64(1))
+		require.Greater(t, networks[1].dialCount.Swap(0), int64(1), "the replica without its seat must dial before any offer")
+		require.EqualValues(t, 1, networks[0].dialCount.Swap(0), "a worker without devices needs only its own seat")
+		// submitPaused requires that both replicas accept the offer, and receive input.
 		newDevice(t).submitPaused(t, newJob(0, streamedBytes, fleet[0]), fleet[0], fleet[1:]...)
-		workertest.WaitUntil(t, "the replica has dialed", func() bool { return networks[1].dialCount.Load() > 0 })
+		workertest.WaitUntil(t, "the relay has dialed", func() bool { return networks[0].dialCount.Load() > 0 })
+		networks[1].dialCount.Store(0)
+		time.Sleep(5 * time.Second)
+		require.Positive(t, networks[1].dialCount.Load(), "the replica must keep dialing after the offer")
 		require.Zero(t, networks[2].dialCount.Load())
 	})
 }
