@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kaldmark-port/tallyport/internal/relayprotocol"
 	"github.com/kaldmark-port/tallyport/internal/transport"
@@ -13,6 +14,9 @@ import (
 )
 
 // This file asks the seats for an owner's relays.
+
+// errNoRelayList is the result of a seat that runs, but cannot tell whether the log has gone on without it.
+var errNoRelayList = errors.New("the seat lists no relays")
 
 // relayReply is one seat's answer. A seat of a release without relays lists none.
 type relayReply struct {
@@ -22,7 +26,7 @@ type relayReply struct {
 }
 
 // fetchRelays returns the relays that the seat of owner lists. If that is late or fails, it returns those that
-// record.VoteQuorum other seats list. The error is that of the last seat, if too few have answered.
+// record.VoteQuorum other seats list. If too few have answered, the error is errNoRelayList or that of the last seat.
 func (c *Client) fetchRelays(owner record.Owner, seed uint32) (_ []record.Endpoint, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -55,7 +59,7 @@ func (c *Client) fetchRelays(owner record.Owner, seed uint32) (_ []record.Endpoi
 			if lists = append(lists, reply.relays); len(reply.relays) == 0 {
 				emptyCount++
 			}
-		default:
+		case !errors.Is(err, errNoRelayList):
 			err = reply.err
 		}
 		if agreed := listAgreedRelays(lists); len(agreed) > 0 || emptyCount >= record.VoteQuorum || len(lists) >= record.Quorum {
@@ -82,6 +86,9 @@ func (c *Client) askForRelays(ctx context.Context, seat record.Owner, query rela
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	relays, err := relayprotocol.FetchRelays(conn, query)
+	if err != nil && ctx.Err() == nil {
+		err = errNoRelayList
+	}
 	return relayReply{seat, c.filterRelays(query.Owner, relays), err}
 }
 
@@ -104,4 +111,30 @@ func listAgreedRelays(lists [][]record.Endpoint) (agreed []record.Endpoint) {
 		}
 	}
 	return agreed
+}
+
+// headLookupInterval spaces a device's calls of pollHead while no seat lists its relays.
+const headLookupInterval = 10 * time.Second
+
+// startHeadLookup takes the device's logged requests to the seats, which can prove them without a list of relays. A new request stays,
+// since a seat would log it before its upload. The caller holds the shard's mutex.
+func (d *Device) startHeadLookup() {
+	s := d.shard
+	if len(d.unacked) == 0 || !d.unacked[0].resumed && d.unacked[0].sentAt.IsZero() || s.now < d.relay.nextLookupAt {
+		return
+	}
+	d.relay.nextLookupAt = s.now + headLookupInterval
+	s.startGoroutine(func() {
+		c := s.client
+		ctx, cancel := context.WithTimeout(c.ctx, headLookupInterval)
+		defer cancel()
+		releaseSlot := c.acquireReadWindow(ctx, record.OwnerCount*proofBytes)
+		newest, _, err := c.pollHead(ctx, d.identity, d.id, 1) // Even with an error, newest is in the log.
+		releaseSlot(err == nil)
+		s.lock()
+		defer s.unlock()
+		if d.relay.loggedSequence = max(d.relay.loggedSequence, newest.sequence); d.state == stateRelaying && len(d.unacked) > 0 && !d.unacked[0].mayRelay() {
+			d.restartSending()
+		}
+	})
 }

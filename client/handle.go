@@ -187,6 +187,8 @@ func (h *Handle) describeRefusal(cause error) *RefusedError {
 	last := h.device.lastRefusal
 	switch {
 	case last != nil:
+	case h.device.state == stateRelaying && h.device.relay.AwaitsRelays() && h.device.getRelayPool().hasReachedSeat:
+		last = refusalOfUnavailableRelays
 	case h.device.state == stateRelaying && h.device.relay.IsUploading():
 		last = refusalOfBusyUplink
 	case h.device.state == stateRelaying && h.device.relay.IsWindowFull():

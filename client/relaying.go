@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type relayPool struct {
 	deadline deadline
 	// seed keeps the seats' list the same in each discovery, so that devices can stay at their relays.
 	seed uint32
+	// hasReachedSeat describes the last discovery.
+	hasReachedSeat bool
 }
 
 // relayState is a device's use of its relays.
@@ -40,6 +43,9 @@ type relayState struct {
 	lastStore      chan struct{}
 	// current is the relay that has last taken a request on a new link, or zero.
 	current record.Endpoint
+	// loggedSequence is the highest head that startHeadLookup has found.
+	loggedSequence uint64
+	nextLookupAt   time.Duration
 }
 
 func (d *Device) getRelayPool() *relayPool {
@@ -58,8 +64,16 @@ func (d *Device) hasRelays() bool {
 	return !d.shard.client.options.DirectUpload && d.getRelayPool().CheckRelays(d.shard.getSenderTime())
 }
 
+// prefersRelay is also true while the relays fail, if the input of h might miss its deadline at the seats.
+func (h *Handle) prefersRelay() bool {
+	d := h.device
+	return d.hasRelays() || !d.shard.client.options.DirectUpload && d.getRelayPool().RequiresRelay(d.shard.getSenderTime(), len(h.input))
+}
+
 // mayRelay is false for a request that must take its sequence without its input, or that only the seats can answer.
-func (h *Handle) mayRelay() bool { return h.hasInput() && !h.needsSeat }
+func (h *Handle) mayRelay() bool {
+	return h.hasInput() && !h.needsSeat && h.request.JobID.Sequence > h.device.relay.loggedSequence
+}
 
 // submitToRelay hands the Sender further jobs, and stops before one that needs a seat. That goes there once it is the oldest.
 func (d *Device) submitToRelay() {
@@ -119,6 +133,8 @@ func (p *relayPool) performEffects() {
 		switch effect := effect.(type) {
 		case sender.Discover:
 			s.startGoroutine(p.discoverRelays)
+		case sender.MeasureUplink:
+			s.startGoroutine(func() { p.measureUplink(effect.InputBytes) })
 		case sender.Connect:
 			p.connectLink(effect.Link)
 		case sender.Disconnect:
@@ -200,7 +216,20 @@ func (p *relayPool) discoverRelays() {
 	p.shard.lock()
 	defer p.shard.unlock()
 	p.reportArrivals()
+	if p.hasReachedSeat = err == nil || errors.Is(err, errNoRelayList); err != nil && p.hasReachedSeat {
+		for _, waiting := range p.ListWaitingDevices() {
+			waiting.Value.(*Device).startHeadLookup()
+		}
+	}
 	p.HandleDiscovery(p.shard.getSenderTime(), relays, err == nil)
+}
+
+// measureUplink takes the mutex.
+func (p *relayPool) measureUplink(inputBytes int) {
+	isSufficient := p.shard.client.checkUplinkRate(p.owner, inputBytes)
+	p.shard.lock()
+	defer p.shard.unlock()
+	p.HandleMeasurement(p.shard.getSenderTime(), isSufficient)
 }
 
 func (h *Handle) sendToRelay(effect sender.SendRequest) {
@@ -222,7 +251,7 @@ func (d *Device) leaveRelays() {
 	if len(d.getRelayPool().ListRelays()) > 0 {
 		d.shard.stats.RelayFailovers++
 	}
-	d.unacked[0].needsSeat = d.hasRelays()
+	d.unacked[0].needsSeat = d.unacked[0].prefersRelay()
 	d.restartSending()
 }
 

@@ -43,7 +43,7 @@ func (d *Device) getNextRequest() *Handle {
 		return nil
 	}
 	next := d.unacked[d.sentCount]
-	if d.sentCount > 0 && (d.sentLimit > 0 && d.sentCount >= d.sentLimit || d.hasRelays() || !next.isInWindow && d.seat != d.chooseSeat(0)) {
+	if d.sentCount > 0 && (d.sentLimit > 0 && d.sentCount >= d.sentLimit || next.prefersRelay() || !next.isInWindow && d.seat != d.chooseSeat(0)) {
 		return nil
 	}
 	return next

@@ -62,7 +62,7 @@ func (f *fixture) checkUploadDuringSeatOutage(verdict intake.Verdict) error {
 	return f.findFailedJob(jobs)
 }
 
-// A real relay refuses a job if only the quorum is lost, and sends deviceprotocol.AnswerUnknown if it reaches no seat.
+// A real relay refuses a job if only the quorum is lost, and one of an earlier release sends only deviceprotocol.AnswerUnknown if it reaches no seat.
 func TestSlowUploadThatEndsWhileTheSeatsAreDownIsCertified(t *testing.T) {
 	t.Parallel()
 	t.Run("refusal", func(t *testing.T) {

@@ -47,9 +47,10 @@ type hint struct {
 
 // The refusals of a job that waits in its outbox.
 var (
-	refusalOfFullWindow = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
-	refusalOfBusyUplink = &hint{retryAfter: defaultRetryAfter, reason: "the uplink is busy with this input or those of earlier jobs"}
-	refusalOfFallback   = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks, or for their uploads"}
+	refusalOfUnavailableRelays = &hint{retryAfter: defaultRetryAfter, reason: "no relay is available, and too few seats run or the uplink is too slow to use the seats"}
+	refusalOfFullWindow        = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks"}
+	refusalOfBusyUplink        = &hint{retryAfter: defaultRetryAfter, reason: "the uplink is busy with this input or those of earlier jobs"}
+	refusalOfFallback          = &hint{retryAfter: defaultRetryAfter, reason: "earlier jobs of this client still wait for their acks, or for their uploads"}
 )
 
 func (h *Handle) awaitsAck() bool { return h.ack == nil && !h.ended }
@@ -90,7 +91,7 @@ func (d *Device) stopSending() {
 	}
 }
 
-func (d *Device) shouldRelay() bool { return d.unacked[0].mayRelay() && d.hasRelays() }
+func (d *Device) shouldRelay() bool { return d.unacked[0].mayRelay() && d.unacked[0].prefersRelay() }
 
 func (d *Device) restartSending() {
 	if d.stopSending(); d.shouldRelay() {

@@ -67,7 +67,7 @@ type directory struct {
 	nextTrialAt, bypassDuration time.Duration
 }
 
-// CheckRelays reports false while every device must use the seats. Now and then it looks for a relay meanwhile.
+// CheckRelays reports false while the devices must use the seats, unless RequiresRelay. Now and then it looks for a relay meanwhile.
 func (s *Sender) CheckRelays(now time.Duration) bool {
 	if s.now = now; s.isBypassed && now >= s.nextTrialAt {
 		s.nextTrialAt = now + s.bypassDuration
@@ -157,8 +157,7 @@ func (s *Sender) assignLink(d *Device) bool {
 	if s.stallCount >= maxFailedRelays {
 		s.startBypass(minBypassDuration)
 	}
-	if !s.CheckRelays(s.now) {
-		s.useSeats(d)
+	if !s.CheckRelays(s.now) && s.tryFallback(d) {
 		return false
 	}
 	relay, isFound := s.chooseRelay()
@@ -206,7 +205,7 @@ func (s *Sender) startDiscovery() {
 	}
 }
 
-// handleTimer follows a discovery that has failed.
+// handleTimer follows a discovery that has failed, or has left devices at failing relays.
 func (*directory) handleTimer(s *Sender) {
 	if slices.ContainsFunc(s.waiting, func(d *Device) bool { return len(d.unacked) > 0 }) {
 		s.startDiscovery()
@@ -245,6 +244,9 @@ func (s *Sender) HandleDiscovery(now time.Duration, relays []record.Endpoint, ha
 	s.forgiveRelays()
 	if s.failureCount, s.isOnTrial = 0, s.isOnTrial || !isRefresh; s.isListEmpty || hasFailed || wasBypassed {
 		s.startBypass(minDuration)
+		if slices.ContainsFunc(s.waiting, s.isRelayRequired) { // Relays that fail at once would cause a loop of discoveries.
+			s.timers.schedule(&s.discoveryTimer, now+s.addJitter(maxDiscoveryDelay))
+		}
 	}
 	s.failSuspects(askedAt, nil)
 	if relay, isFound := s.chooseRelay(); isFound && wasBypassed {

@@ -6,6 +6,9 @@ type Effect interface{ isEffect() }
 // Discover asks the seats for the owner's relays. The caller answers with Sender.HandleDiscovery.
 type Discover struct{}
 
+// MeasureUplink tests whether the uplink would deliver InputBytes within a job's deadline. The caller answers with Sender.HandleMeasurement.
+type MeasureUplink struct{ InputBytes int }
+
 // Connect dials Link.Relay. The caller reports the relay's greeting with Sender.HandlePong, and the end with Sender.HandleClose.
 type Connect struct{ Link *Link }
 
@@ -53,20 +56,21 @@ type Cancel struct {
 }
 
 // UseSeats says that the Sender has withdrawn the unacked jobs of Device. The caller takes the oldest to the seats, and submits
-// the others again after its ack. While Sender.CheckRelays is false, it takes them all there.
+// the others again after its ack. While Sender.CheckRelays is false, it takes them all there, unless Sender.RequiresRelay.
 type UseSeats struct{ Device *Device }
 
 // Escalate says that the outcome of the acked Job may not come from a relay. The caller collects it at the seats too, and offers
 // the input to the replicas.
 type Escalate struct{ Job *Job }
 
-func (Discover) isEffect()    {}
-func (Connect) isEffect()     {}
-func (Disconnect) isEffect()  {}
-func (Ping) isEffect()        {}
-func (SendRequest) isEffect() {}
-func (Proceed) isEffect()     {}
-func (SendInput) isEffect()   {}
-func (Cancel) isEffect()      {}
-func (UseSeats) isEffect()    {}
-func (Escalate) isEffect()    {}
+func (Discover) isEffect()      {}
+func (MeasureUplink) isEffect() {}
+func (Connect) isEffect()       {}
+func (Disconnect) isEffect()    {}
+func (Ping) isEffect()          {}
+func (SendRequest) isEffect()   {}
+func (Proceed) isEffect()       {}
+func (SendInput) isEffect()     {}
+func (Cancel) isEffect()        {}
+func (UseSeats) isEffect()      {}
+func (Escalate) isEffect()      {}

@@ -316,9 +316,7 @@ func (s *Sender) HandleRefusal(now time.Duration, j *Job, retryAfter time.Durati
 
 // handleTimer ends the wait for a retry-after.
 func (d *Device) handleTimer(s *Sender) {
-	if s.isBypassed {
-		s.useSeats(d)
-	} else if d.refusalCount > 0 && s.now-d.refusedSince >= refusalTimeout && d.link != nil && d.nextLink == nil {
+	if hasLeft := s.isBypassed && s.tryFallback(d); !hasLeft && d.refusalCount > 0 && s.now-d.refusedSince >= refusalTimeout && d.link != nil && d.nextLink == nil {
 		if relay, isFound := s.chooseRelay(d.link.Relay); isFound {
 			d.refusedSince = s.now
 			s.startMove(d, relay)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/record"
 )
 
@@ -42,5 +41,5 @@ func checkRelayUseAfterInterruptions(t *testing.T, interruptionCount int) error 
 // A seat would start the deadline of 25 s before the upload.
 func TestInterruptedSlowUploadStaysAtItsRelay(t *testing.T) {
 	require.NoError(t, checkRelayUseAfterInterruptions(t, 1))
-	knownbug.ExpectFailure(t, "SD3", checkRelayUseAfterInterruptions(t, 2))
+	require.NoError(t, checkRelayUseAfterInterruptions(t, 2))
 }

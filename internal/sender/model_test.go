@@ -133,6 +133,8 @@ func (m *model) performEffect(effect Effect) {
 	switch effect := effect.(type) {
 	case Discover:
 		m.schedule(3*m.delay, func() { m.HandleDiscovery(m.time, slices.Clone(m.endpoints), true) })
+	case MeasureUplink:
+		m.schedule(time.Second, func() { m.HandleMeasurement(m.time, effect.InputBytes < 1<<20) })
 	case Connect:
 		m.connectCount++
 		effect.Link.Value = &modelLink{jobs: map[uint32]*modelJob{}, isHeld: map[uint32]bool{}}

@@ -5,8 +5,9 @@
 //
 // Invariants:
 //   - A device sends its requests in order. One that follows an unacked request on another link is marked as ahead.
-//   - A request is sent only once its link has taken the earlier inputs. So TCP paces a device, and no rate is estimated.
+//   - A request is sent only once its link has taken the earlier inputs. So TCP paces a device.
 //   - Refusals send no device to the seats while those list its relays.
+//   - An input bypasses listed relays only if it is small, or if the uplink has proven the rate for it.
 //   - A relay gets no input once the seats have ceased to list it. A list holds for MaxListAge, unless no seat answers.
 //   - Silence fails a relay only once another server has answered a later question, so a slow or broken uplink fails none.
 //   - An idle device has no timer but that which closes its link.
@@ -33,6 +34,7 @@ type Sender struct {
 	lacksStreams bool
 
 	roundTrip roundTripEstimate
+	uplink    uplinkMeasurements
 	directory
 }
 
@@ -219,6 +221,9 @@ func (s *Sender) escalateJob(j *Job) {
 func (d *Device) IsUploading() bool {
 	return d.link != nil && d.link.isEstablished && (d.isQueued || d.isStreaming() || d.sentCount > 0 && !d.unacked[d.sentCount-1].IsDelivered())
 }
+
+// AwaitsRelays reports whether the device waits for a discovery.
+func (d *Device) AwaitsRelays() bool { return d.awaitsRelays }
 
 // IsWindowFull reports whether a request waits for the acks of earlier ones, unless IsUploading.
 func (d *Device) IsWindowFull() bool { return d.sentCount > 0 && d.sentCount < len(d.unacked) }

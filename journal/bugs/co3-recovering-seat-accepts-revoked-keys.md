@@ -14,4 +14,4 @@ Found by a model that wrote none of the code.
 
 **Test.** `TestRelayGetsNoProofWithAStaleKeyOrFromAStaleSeat`, `TestRecoveringSeatDoesNotUndoItsOwnRevocationOfAWorker`, `TestDeviceRevocationNeedsThreeRivalsAndOutlastsOlderKeys`.
 
-**Cost.** With three or fewer seats running, a relay returns no stored proof, and no seat lists relays. `job get` still works.
+**Cost.** With three or fewer seats running, a relay returns no stored proof, and no seat lists relays. `job get` still works, and so does [a resumed job](tj1-resume-needs-four-seats.md).

@@ -16,4 +16,4 @@ The job whose binding fails now gets the notice itself. Trials of the relays tha
 
 **Test.** `TestFleetChangeSeeds`, `TestOnlyARelayWithoutRepliesIsCutOff`, `TestDeviceTurnsToTheSeatsFromRelaysThatAreCutOff`, `TestRelayWithAStaleDirectoryIsUnavailable`.
 
-**Cost.** None without a partition. During one, the device has the fallback's limits, so an upload must fit the deadline. Each trial of the relays, at most a minute apart, delays a job by a few seconds.
+**Cost.** None without a partition. During one, the device has the fallback's limits, so [an upload must fit the deadline](tj3-outage-sends-slow-uploads-to-seats.md). Each trial of the relays, at most a minute apart, delays a job by a few seconds.

@@ -98,7 +98,7 @@ func (c *client) submitJobs(d *device) {
 		case !j.awaitsAck():
 		case j.relayed != nil || j.isAtSeats:
 			isRelaying, isAtSeats = isRelaying || j.relayed != nil, isAtSeats || j.isAtSeats
-		case !isRelaying && (c.usesSeats || !c.sender.CheckRelays(c.getUptime())):
+		case !isRelaying && (c.usesSeats || !c.sender.CheckRelays(c.getUptime()) && !c.sender.RequiresRelay(c.getUptime(), int(j.request.InputBytes))):
 			if isAtSeats = true; c.countJobsAtSeats() >= maxJobsAtSeats {
 				return
 			}
@@ -129,6 +129,8 @@ func (c *client) performEffects() {
 		switch effect := effect.(type) {
 		case sender.Discover:
 			c.discoverRelays()
+		case sender.MeasureUplink:
+			c.sender.HandleMeasurement(c.getUptime(), true) // The measurement itself is not simulated.
 		case sender.Connect:
 			c.connectLink(effect.Link)
 		case sender.Disconnect:

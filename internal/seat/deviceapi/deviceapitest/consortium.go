@@ -107,6 +107,8 @@ type Faults struct {
 	StatedHead uint64
 	// StatedHeight, if set, is the height in the status of a ready seat.
 	StatedHeight *uint64
+	// ListsNoRelays closes each discovery, as a stalled seat with too few peers does.
+	ListsNoRelays bool
 	// StatedRelays, if set, is what the seat lists for every owner.
 	StatedRelays []record.Endpoint
 	// EpochProofs, if set, has the epoch proofs that the seat offers.
@@ -170,7 +172,7 @@ func (s *Seat) listRelays(owner record.Owner) ([]record.Endpoint, bool) {
 	if faults.StatedRelays != nil {
 		return faults.StatedRelays, true
 	}
-	return s.log.consortium.listRelayEndpoints(owner), !faults.CatchingUp
+	return s.log.consortium.listRelayEndpoints(owner), !faults.CatchingUp && !faults.ListsNoRelays
 }
 
 // serveProofs discards the peer's proofs.
