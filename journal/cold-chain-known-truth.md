@@ -49,6 +49,12 @@ The generators' footers now have a computed mean. Reading 16 MiB took 381 and 39
 
 [TD9](bugs/td9-face-value.md) lists what is still read at face value. So are a number in the form of a name (`Probe 12`), and `F` as the name of a unit or a probe in `Unit,F` or `Temp F`.
 
+## A third round
+
+Another such model found TK1 to TK5. All 1,860 files of both testers were read before and after those fixes: as submitted, with `temperature_column`, and with all four parameters.
+No accepted file changes a value, and no rejected file becomes accepted. Of the 820 ordinary files as submitted, 9 are now rejected. All are daily logs at midnight with
+the four parameters and a column such as `Run time` ([TK1](bugs/tk1-ignored-time-of-day.md)).
+
 ## Speed
 
 Milliseconds to read 16 MiB, three alternating runs of `-bench ReadLog` on four cores of an overloaded AMD EPYC machine. The charges are unchanged.

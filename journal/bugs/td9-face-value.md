@@ -11,6 +11,7 @@ Found by the author of the earlier fixes, and by a model that wrote none of the 
 | `Highest,15.5` above the header, `Total,15.5` and `Stop: 13` below the rows | `Max,15.5` above the header | It has the form of a limit. |
 | `Deviation (°C)` with most values within 1 degree of 0 | The same with larger values | Tried: rejecting each name with an unknown word. That also rejected `Return Air (°C)` and the Finnish and Chinese names of a temperature, and its remedy, `temperature_column`, waives the checks of statuses. |
 | Unknown words for PM directly after the time, or under a name with `PM` | `Afternoon` in a later column | Each morning's log with a constant remark would be rejected. |
+| `UTC,No` within a longer note | `Region,US Central` | It has the form of a label with a name. |
 | | `Probe,On dock` | Not changed: it has the same kinds of words as `Probe,On pallet 3`, which a test requires to be read. Only a word list could separate them. |
 | | A change from -30 °C to -22 °F without a mark | Not changed: the file is also a valid log. |
 

@@ -166,6 +166,7 @@ func TestLogsThatAreReadAtFaceValue(t *testing.T) {
 		"warning in known words":      "Probe,On dock\n" + morningLog,
 		"unit as a label's value":     "Format: English\n" + morningLog,
 		"zone of two names":           "Pacific Standard\n" + morningLog,
+		"zone as a label's value":     "Region,US Central\n" + morningLog,
 		"zone as a column's label":    "Port time,Temp\n" + morningRows,
 		"maximum that may be a limit": "Max,15.5\n" + morningLog,
 		"PM apart from the time":      "Time,Temp,Period\n2026-03-13 02:00,4.5,Afternoon\n",

@@ -51,11 +51,11 @@ type column struct {
 	// isConversion is set for the readings in another unit. hasOtherThanMeridiem is set once a cell is not AM or PM.
 	isConversion, hasOtherThanMeridiem bool
 	// first is the cell of the first row, and change the first other one. refused needs the highest waiver, required.
-	first, change, refused location
-	required               waiver
-	previous               string
-	number, step, count    int64
-	isCounter, isUsed      bool
+	first, change, refused       location
+	required                     waiver
+	previous                     string
+	number, step, count          int64
+	isCounter, isUsed, isVarying bool
 	// isConfirmed is set once a status calls a reading valid. A reading without a status, at empty, may then be invalid.
 	isConfirmed bool
 	empty       location
@@ -91,6 +91,7 @@ func (p *parser) readExtraCells(row record, isMissing bool) {
 	for index, text := range row.Cells {
 		c, cell := &p.columns[index], location{Line: row.Line, Text: text}
 		c.hasOtherThanMeridiem = c.hasOtherThanMeridiem || (text != "" && !timestamp.IsMeridiem(text))
+		c.isVarying = c.isVarying || text != c.first.Text
 		if c.isUsed = c.isUsed || text != ""; c.isExempt || (text == c.previous && !c.isCounter && c.nameHead != kindKey) {
 			continue
 		}
@@ -220,10 +221,12 @@ func (p *parser) checkTimeColumn(index int, c column) error {
 	parsed, isTimestamp := p.timestamps.Parse(cell.Text)
 	hasClock := timestamp.IsClock(cell.Text) || (isTimestamp && parsed.HasClock && !parsed.IsUnix && c.change.Line > 0)
 	isUnknownForm := name.hasAny(kindTime) && !isTimestamp && !isWeekday(cell.Text) && (!c.isCounter || cell.Text != "1")
-	// The parameters vouch for a timestamp that has a time of day, unless this column has the name of one too.
-	mayCompleteDate := hasClock && !p.hasClockColumn && p.firstTimeOfDayMs == 0 && (!p.hasFirstClock || name.matches(kindTime, kindLabel))
-	isExempt := c.isExempt && !mayCompleteDate
-	if !p.hasVaryingClock && !isExempt && (hasClock || isUnknownForm) && !name.hasAny(kindQuantity|kindSummary|kindZone) && (len(p.times) > 1 || p.firstTimeOfDayMs == 0) {
+	// The parameters vouch for a timestamp's time of day, except for the midnight that spreadsheets add to a date.
+	mayCompleteDate := hasClock && !p.hasClockColumn && p.firstTimeOfDayMs == 0 && (!p.hasFirstClock || !name.hasAny(kindEquipment))
+	// Beside timestamps with their own zone, a constant time under the name of a zone is their conversion.
+	isConverted := name.hasAny(kindZone) && !p.zone.hasBareCells && !c.isVarying
+	isExempt := isConverted || ((c.isExempt || name.hasAny(kindZone)) && !mayCompleteDate)
+	if !p.hasVaryingClock && !isExempt && (hasClock || isUnknownForm) && !name.hasAny(kindQuantity|kindSummary) && (len(p.times) > 1 || p.firstTimeOfDayMs == 0) {
 		return cell.Rejectf("in column %d may be the time of day; set ignore_columns=%[1]d if it is not, or else write it as 14:05 and set time_column=%[1]d", index+1)
 	} else if !p.hasMinutes && !c.isExempt && name.matches(kindTime, 0) && !name.hasAny(kindQuantity) && p.mayBeMissingMinutes(cell.Text) {
 		return cell.Rejectf("in column %d may be the minutes that the times lack; set ignore_columns=%[1]d if it is not, or else write them in the times", index+1)

@@ -75,7 +75,7 @@ func (p *parser) readNote(note record) error {
 	// A number in the temperature column is a summary only below all rows, and under a label that is not repeated.
 	if label := note.GetCell(p.timeColumns[0]); isInTable && isQuantity(cell) {
 		if p.strayReading == nil {
-			p.strayReading = source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set %s", p.formatIgnoredLine(note.Line))
+			p.strayReading = source.Rejectf("has a temperature and no valid timestamp in the file's date_order; if it is no reading, set %s", p.formatIgnoredLine(note.Line, p.mayBeFooter(note)))
 		}
 		if p.labelCounts[note.Cells[0]]++; p.labelCounts[note.Cells[0]] > 2 || (label != "" && isDigit(label[0])) || (result.required > waiverNotNeeded && p.lex(note.Cells[0]).hasOnly(0) && p.lex(label).hasOnly(0)) {
 			return p.strayReading
@@ -89,7 +89,7 @@ func (p *parser) readNote(note record) error {
 		p.strayReading = source.Rejectf("is an unknown event; if it does not affect the readings, set ignore_lines=%d%s", note.Line, p.formatAlternative(waiverTemperatureColumn))
 	}
 	if !p.isWaived(result.required) {
-		return source.Rejectf("%s; if it does not affect the readings, set %s%s%s", result.cause, p.formatIgnoredLine(note.Line), p.formatAlternative(result.required), result.advice)
+		return source.Rejectf("%s; if it does not affect the readings, set %s%s%s", result.cause, p.formatIgnoredLine(note.Line, p.mayBeFooter(note)), p.formatAlternative(result.required), result.advice)
 	} else if !result.isStatement {
 		p.log.IgnoredLines = append(p.log.IgnoredLines, note.Line)
 	}

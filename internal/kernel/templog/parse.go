@@ -79,10 +79,10 @@ func (p *parser) formatAlternative(required waiver) string {
 	return fmt.Sprintf(", or set temperature_column=%d to declare all its readings valid", p.temperatureColumn+1)
 }
 
-// formatIgnoredLine returns the parameter that ignores line, and for a line near the end also its form for any number of rows.
-func (p *parser) formatIgnoredLine(line int) string {
+// formatIgnoredLine returns the parameter that ignores line, and for a footer also its form for any number of rows.
+func (p *parser) formatIgnoredLine(line int, mayBeFooter bool) string {
 	const maxFooterLineCount = 30
-	if count := p.lastLine - line + 1; line > p.firstRow.Line && count <= maxFooterLineCount {
+	if count := p.lastLine - line + 1; mayBeFooter && count <= maxFooterLineCount {
 		return fmt.Sprintf("ignore_lines=%d (or -%d, counted from the end)", line, count)
 	}
 	return fmt.Sprint("ignore_lines=", line)

@@ -15,8 +15,8 @@ type quotedValue struct {
 	text   string
 	label  phrase
 	// times are the times of the note. isRow is set if the note has the form of a row, and so cannot be a summary.
-	times []string
-	isRow bool
+	times              []string
+	isRow, mayBeFooter bool
 }
 
 // collectQuotedValues records the numbers of a note that stand beside a time, below the header, or in the form of a row.
@@ -27,7 +27,7 @@ func (p *parser) collectQuotedValues(note record, fields []phrase) {
 	// The cells beside a summary's temperature summarize their own columns.
 	if cell := note.GetCell(p.temperatureColumn); isInTable && isQuantity(cell) && len(times) == 0 && len(note.TrimCells()) <= p.width {
 		if hasRowCell || !p.isDeclaredSetting(all) {
-			p.quotedValues = append(p.quotedValues, quotedValue{source, cell, all, nil, hasRowCell})
+			p.quotedValues = append(p.quotedValues, quotedValue{source, cell, all, nil, hasRowCell, p.mayBeFooter(note)})
 		}
 		return
 	}
@@ -40,7 +40,7 @@ func (p *parser) collectQuotedValues(note record, fields []phrase) {
 			if t.kind&kindsNumber == 0 {
 				continue
 			}
-			value := quotedValue{source, t.text + strings.Join(field[position+1:min(len(field), position+2)].listTexts(kindUnit), ""), label, times, hasRowCell}
+			value := quotedValue{source, t.text + strings.Join(field[position+1:min(len(field), position+2)].listTexts(kindUnit), ""), label, times, hasRowCell, p.mayBeFooter(note)}
 			isCell, isInteger := isNumberField(field), t.kind&kindInteger != 0 && value.text == t.text
 			switch {
 			case isCell && hasRowCell, len(times) == 0 && isBesideUnknownTime(fields, index, position):
@@ -141,7 +141,7 @@ func isPartOfName(field phrase, position int, hasClock bool) bool {
 func (p *parser) checkQuotedValues() error {
 	for _, quoted := range p.quotedValues {
 		if !p.isAccountedFor(quoted) {
-			return quoted.source.Rejectf("may be a reading outside the table; if it is none, set %s", p.formatIgnoredLine(quoted.source.Line))
+			return quoted.source.Rejectf("may be a reading outside the table; if it is none, set %s", p.formatIgnoredLine(quoted.source.Line, quoted.mayBeFooter))
 		}
 	}
 	return nil

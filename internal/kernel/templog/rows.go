@@ -28,6 +28,9 @@ type rowState struct {
 	// firstSplitRow is the first row that may be a decimal number which the delimiter split.
 	firstSplitRow                                  location
 	hasUnsplitRow, hasIrregularWidth, hasNoteAbove bool
+	// widestSplitRow is the widest such row, with maxSplitCellCount cells. minCellCount is that of the narrowest row with a reading.
+	widestSplitRow                  location
+	maxSplitCellCount, minCellCount int
 }
 
 func (p *parser) readRecords(ctx context.Context, text []byte) error {
@@ -93,7 +96,7 @@ func (p *parser) readRecord(current record) error {
 			return p.readRow(current, &parsed, timeCell)
 		}
 	}
-	if p.lastLine-current.Line < p.FooterLineCount && current.Line > p.firstRow.Line {
+	if p.lastLine-current.Line < p.FooterLineCount && p.mayBeFooter(current) {
 		p.log.IgnoredLines = append(p.log.IgnoredLines, current.Line)
 		return nil
 	} else if err := p.budget.Spend(unitsPerNoteLine + unitsPerName*int64(len(current.Cells))); err != nil {
@@ -114,6 +117,12 @@ func (p *parser) readRecord(current record) error {
 	}
 	p.hasNoteAbove = true
 	return p.readNote(current)
+}
+
+// mayBeFooter reports whether note is below the first row, and is no row with a temperature and an invalid or empty time.
+func (p *parser) mayBeFooter(note record) bool {
+	label := cmp.Or(note.GetCell(p.timeColumns[0]), note.Cells[0])
+	return note.Line > p.firstRow.Line && (!isQuantity(note.GetCell(p.temperatureColumn)) || (label != "" && !mayBeRowCell(label)))
 }
 
 func (p *parser) readRow(row record, parsed *timestamp.Timestamp, timeCell location) error {
@@ -137,7 +146,7 @@ func (p *parser) readRow(row record, parsed *timestamp.Timestamp, timeCell locat
 	if isMissing || (isNumber && reading.Temperature < -maxTemperature) {
 		p.log.MissingCount++
 		p.readExtraCells(row, true)
-		return p.checkConversion(row)
+		return cmp.Or(p.checkConversion(row), p.checkShiftedReading(row), p.checkCellsBeyondHeader(row))
 	} else if !isNumber || reading.Temperature > maxTemperature {
 		return cell.Rejectf("is not a temperature from -200 to 200 degrees Celsius; list it in missing_values if it stands for no reading, or set unit")
 	} else if p.faultReport != nil && (reading.Temperature < p.Minimum || reading.Temperature > p.Maximum) {
@@ -147,10 +156,56 @@ func (p *parser) readRow(row record, parsed *timestamp.Timestamp, timeCell locat
 	p.addTime(parsed, timeCell)
 	p.lowest, p.highest = min(p.lowest, reading.Temperature), max(p.highest, reading.Temperature)
 	p.readExtraCells(row, false)
-	if err := p.checkWidth(row); err != nil || len(row.Cells) <= len(p.firstRow.Cells) {
+	if err := cmp.Or(p.checkWidth(row), p.checkSingleSplitRow(row)); err != nil || len(row.Cells) <= min(len(p.header.Cells), len(p.firstRow.Cells)) {
 		return err
 	}
-	return p.checkAddedCell(row)
+	return cmp.Or(p.checkAddedCell(row), p.checkCellsBeyondHeader(row))
+}
+
+// checkShiftedReading rejects a row whose empty temperature cell is followed by a number in a column that is not for numbers.
+func (p *parser) checkShiftedReading(row record) error {
+	index := p.temperatureColumn + 1
+	if row.Cells[index-1] != "" || !isQuantity(row.GetCell(index)) || isQuantity(p.firstRow.GetCell(index)) ||
+		p.columns[index].cellHead&kindDecimal != 0 || p.columns[index].isConversion || p.isScored(index) || p.IgnoredColumns.Contains(index+1) {
+		return nil
+	}
+	return row.LocateCell(index).Rejectf("may be the reading that column %d lacks; if it is none, set ignore_columns=%d", index, index+1)
+}
+
+// checkCellsBeyondHeader rejects a number or a timestamp that follows the last name of the header and differs from the first row's.
+// Such a cell is outside the table, so only ignore_columns waives it.
+func (p *parser) checkCellsBeyondHeader(row record) error {
+	namedCount := cmp.Or(len(p.header.Cells), len(p.firstRow.Cells))
+	for _, unitRow := range p.unitRows {
+		namedCount = max(namedCount, len(unitRow.Cells))
+	}
+	for index := namedCount; index < len(row.Cells); index++ {
+		if text := row.Cells[index]; text != "" && text != p.firstRow.GetCell(index) && !p.isScored(index) && !p.IgnoredColumns.Contains(index+1) &&
+			(isQuantity(text) || p.timestamps.IsTimestamp(text)) {
+			return row.LocateCell(index).Rejectf("in column %d has no name, and may belong to a reading outside the table; if it does not, set ignore_columns=%[1]d", index+1)
+		}
+	}
+	return nil
+}
+
+// checkSingleSplitRow looks for a decimal comma among rows with decimal points. It widens its row, or puts
+// the fraction into a column of remarks or with an unknown name that is empty in the first row.
+func (p *parser) checkSingleSplitRow(row record) error {
+	p.minCellCount = min(cmp.Or(p.minCellCount, len(row.Cells)), len(row.Cells))
+	index := p.temperatureColumn + 1
+	if p.delimiter != ',' || p.HasDecimalPoint || index >= len(row.Cells) {
+		return nil
+	}
+	isInEmptyColumn := p.columns[index].nameHead&^kindRemark == 0 && p.firstRow.GetCell(index) == "" && !p.IgnoredColumns.Contains(index+1)
+	if (len(row.Cells) <= p.width && !isInEmptyColumn) || !isInteger(row.Cells[index]) ||
+		strings.Trim(row.Cells[index], "0") == "" || !isInteger(strings.TrimLeft(row.Cells[index-1], "+-\u2212")) {
+		return nil
+	} else if isInEmptyColumn {
+		return rejectSplitRow(row.Locate())
+	} else if len(row.Cells) > p.maxSplitCellCount {
+		p.widestSplitRow, p.maxSplitCellCount = row.Locate(), len(row.Cells)
+	}
+	return nil
 }
 
 // checkConversion rejects a row that has its reading only in the column with another unit.
@@ -194,7 +249,9 @@ func (p *parser) checkWidth(row record) error {
 }
 
 func (p *parser) checkDecimalCommas() error {
-	if p.firstSplitRow.Line == 0 || p.hasUnsplitRow || (p.isWaived(waiverWholeTable) && !p.hasIrregularWidth) {
+	if p.maxSplitCellCount > max(p.width, p.minCellCount) {
+		return rejectSplitRow(p.widestSplitRow)
+	} else if p.firstSplitRow.Line == 0 || p.hasUnsplitRow || (p.isWaived(waiverWholeTable) && !p.hasIrregularWidth) {
 		return nil
 	}
 	return rejectSplitRow(p.firstSplitRow)

@@ -235,6 +235,7 @@ func (p *parser) readZoneAndFormat(source location, tokens phrase, isName bool) 
 	if len(tokens) == 0 {
 		return false
 	}
+	p.readUTCDenial(source, tokens)
 	modifiers := kindZone | kindTime | kindVerb | kindAdjustment | kindDevice
 	if isName {
 		modifiers |= kindsTimeName
@@ -256,6 +257,21 @@ func (p *parser) readZoneAndFormat(source location, tokens phrase, isName bool) 
 		p.zone.addMention(parseOffset(tokens), source)
 	}
 	return false
+}
+
+// readUTCDenial records a part such as "UTC,No" anywhere in tokens. A 0 may also be the offset, so it only rules out the default.
+// In "Delayed start (UTC),Off", the denial is about the label before the parentheses.
+func (p *parser) readUTCDenial(source location, tokens phrase) {
+	isAfterUTC := false
+	for _, t := range tokens {
+		if isAfterUTC && t.kind&kindFalse != 0 {
+			p.zone.addMention(anyOtherZone, source)
+		} else if isAfterUTC && t.text == "0" {
+			p.zone.addDoubt(source)
+		}
+		isAfterUTC = (t.kind&kindOffset != 0 && len(t.text) == len("UTC") && !strings.Contains(source.Text, "("+t.text+")")) ||
+			(isAfterUTC && (t.kind == kindFiller || t.kind&kindTime != 0))
+	}
 }
 
 // parseOffset returns the zone of tokens if their only numbers are one offset, which may stand apart from its UTC.
