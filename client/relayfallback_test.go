@@ -48,20 +48,16 @@ func TestLargeInputBypassesRelaysOnlyIfItFitsTheDeadline(t *testing.T) {
 func TestResumedJobIsCollectedFromSeatsThatListNoRelays(t *testing.T) {
 	runWithRelays(t, func(t *testing.T, f *fixture) {
 		directory := f.createDirectory()
-		process, device := f.openProcess(directory)
-		f.runJob(device, f.newJob())
-		_, err := device.Submit(f.newContext(time.Minute), f.newJob())
-		require.NoError(t, err)
-		process.Close()
-		removeOutboxFiles(t, directory, "*.report")
-		time.Sleep(time.Second)
+		f.runProcess(directory)
+		f.abandonJob(directory)
+		require.NoError(t, f.collectResumedJob(f.copyDirectory(directory))) // The original directory never sees the ack.
 
 		f.setRelayFaults(relayFaults{IsUnavailable: true})
 		f.applyScenario(seatScenario{faults: faults{ListsNoRelays: true}}, 0, 1, 2)
 		for _, seat := range f.Seats[3:] {
 			f.Network.SetLink(seat.Address, deviceapitest.Link{Down: true})
 		}
-		_, device = f.newLink(0.128, 0).openProcess(directory)
+		_, device := f.openProcess(directory)
 		handles, err := device.Resume(t.Context(), nil)
 		require.NoError(t, err)
 		require.Len(t, handles, 1)

@@ -53,7 +53,7 @@ func (s *Sender) HandleMeasurement(now time.Duration, isSufficient bool) {
 	}
 	if uplink.provenBytes, uplink.provenUntil = inputBytes, now+measurementLifetime; s.discoveryTimer.isSet() {
 		s.timers.cancel(&s.discoveryTimer)
-		s.directory.handleTimer(s)
+		s.handleTimer(s)
 	}
 }
 
