@@ -35,6 +35,8 @@ func TestDurationsBesideMidnightsNeedAParameter(t *testing.T) {
 func TestReadingsOutsideTheirColumnAreRejected(t *testing.T) {
 	t.Parallel()
 	for input, column := range map[string]int{
+		"Time,Temp\n2026-03-13 07:30,,9.5\n" + morningRows:                                                    3,
+		"Time,Temp,Notes\n2026-03-13 07:30,,9.5\n" + morningRows:                                              3,
 		morningLog + "2026-03-13 09:00,,9.5\n":                                                                3,
 		"Time,Temp,Notes\n" + morningRows + "2026-03-13 09:00,,9.5\n":                                         3,
 		"Time,Temp\n2026-03-13 08:00,4.5,,2026-03-14 08:00,9.5\n2026-03-13 08:30,5.5,,2026-03-14 08:30,9.5\n": 4,

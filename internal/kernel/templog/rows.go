@@ -165,8 +165,13 @@ func (p *parser) readRow(row record, parsed *timestamp.Timestamp, timeCell locat
 // checkShiftedReading rejects a row whose empty temperature cell is followed by a number in a column that is not for numbers.
 func (p *parser) checkShiftedReading(row record) error {
 	index := p.temperatureColumn + 1
-	if row.Cells[index-1] != "" || !isQuantity(row.GetCell(index)) || isQuantity(p.firstRow.GetCell(index)) ||
-		p.columns[index].cellHead&kindDecimal != 0 || p.columns[index].isConversion || p.isScored(index) || p.IgnoredColumns.Contains(index+1) {
+	if row.Cells[index-1] != "" || !isQuantity(row.GetCell(index)) {
+		return nil
+	}
+	// The first row shows that a column holds numbers, unless that row may be shifted too.
+	mayStartShifted := p.firstRow.GetCell(index-1) == "" && (p.getFullName(index) == "" || p.columns[index].nameHead == kindRemark)
+	if (isQuantity(p.firstRow.GetCell(index)) && !mayStartShifted) || p.columns[index].cellHead&kindDecimal != 0 ||
+		p.columns[index].isConversion || p.isScored(index) || p.IgnoredColumns.Contains(index+1) {
 		return nil
 	}
 	return row.LocateCell(index).Rejectf("may be the reading that column %d lacks; if it is none, set ignore_columns=%d", index, index+1)
