@@ -54,6 +54,7 @@ The generators' footers now have a computed mean. Reading 16 MiB took 381 and 39
 Another such model found TK1 to TK5. All 1,860 files of both testers were read before and after those fixes: as submitted, with `temperature_column`, and with all four parameters.
 No accepted file changes a value, and no rejected file becomes accepted. Of the 820 ordinary files as submitted, 9 are now rejected. All are daily logs at midnight with
 the four parameters and a column such as `Run time` ([TK1](bugs/tk1-ignored-time-of-day.md)).
+On a busy machine, reading 16 MiB took 216 and 254 ms against 320 and 238 ms before, and 435 and 431 ms against 404 and 415 ms with seven columns.
 
 ## Speed
 
