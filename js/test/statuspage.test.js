@@ -141,13 +141,13 @@ test("the status page of a running cluster", { timeout: 300_000 }, async (t) => 
   await t.test("a timeline matches the device's wait while its own seat is paused", async () => {
     await page.unrouteAll({ behavior: "wait" });
     await checkWaitDuringPause(/^seat:0$/, 2000);
-    await waitForText("#owners tbody tr", /owner0this seat (lags|has lagged|stutters)/);
+    await waitForText("#owners tbody tr", /owner0this seat (lags|has lagged|stutters|has stuttered)/);
   });
 
   await t.test("a timeline matches the device's wait while the log stalls, and the job is among the slowest", async () => {
     const { id, measuredMs } = await checkWaitDuringPause(/^seat:[456]$/, 3000);
     assert.ok(measuredMs >= 2900, `the job took ${measuredMs} ms without a quorum`);
-    for (const owner of [4, 5, 6]) await waitForText("#owners tbody tr", new RegExp(`owner${owner}(lags|has lagged|stutters)`));
+    for (const owner of [4, 5, 6]) await waitForText("#owners tbody tr", new RegExp(`owner${owner}(lags|has lagged|stutters|has stuttered)`));
     await lookUpJob(getToken("owner0"), "");
     await page.locator("#recent-jobs .slowest button", { hasText: id }).waitFor();
     await assertFitsPhone(page);
