@@ -147,24 +147,11 @@ func listLostReplicas(replicas []record.WorkerID, votes []loggedVote, position [
 	return listSilentReplicas(silent, votes, findVotePosition(votes, silent[count-1]))
 }
 
-// describeCauses names the machines: the relay if it was down, since it forwards inputs and votes; a replica's seat if that was silent
-// or behind; and otherwise the replica.
+// describeCauses names the machines: a replica's seat if that was silent or behind, and otherwise the replica.
 func (p *Page) describeCauses(job *ledger.Job, extension *record.Proven[*record.Extension], causes []record.WorkerID) (names []string) {
 	checkpoint, reason := &extension.Checkpoint.Checkpoint, extension.Record.Reason
 	start, end := time.UnixMilli(int64(job.Ack.Checkpoint.Checkpoint.WallTimeMs)), time.UnixMilli(int64(checkpoint.WallTimeMs))
 	isLate := reason == record.ReasonOverdue || reason == record.ReasonAllOwners
-	if relay := job.Ack.Record.Relay; isLate && relay != nil && !slices.Contains(causes, relay.Worker) {
-		name := p.formatWorker(checkpoint.Epoch, relay.Worker)
-		for _, outage := range p.outages.listDuring(start.UnixMilli(), end.UnixMilli()) {
-			if outage.Worker != name || outage.StartMs > end.Add(sampleInterval).UnixMilli() {
-				continue
-			}
-			// An outage that was first sampled after the extension may also have begun after it.
-			if names = []string{"the relay " + name + ", which was down"}; outage.StartMs <= end.UnixMilli() {
-				return names
-			}
-		}
-	}
 	for _, worker := range causes {
 		var suffix string
 		name, seat := p.formatWorker(checkpoint.Epoch, worker), "the seat of "+p.getOwnerName(checkpoint.Epoch, worker.Owner)

@@ -110,18 +110,17 @@ func TestOutagesAreListedOnlyAroundTheirTime(t *testing.T) {
 	require.Equal(t, []workerOutage{{"a", 40_000, 40_000}}, outages.listDuring(0, 60_000))
 }
 
-func TestStoppedRelayIsTheCauseOfOverdueRuns(t *testing.T) {
+// A relay that has lost only its seat is down in the log, and still relays.
+func TestRelayThatIsDownInTheLogDoesNotHideALateReplica(t *testing.T) {
 	f := newFixture(t)
 	newInclusion := func(wallTimeMs uint64) record.Inclusion {
 		return record.Inclusion{Checkpoint: &record.SignedCheckpoint{Checkpoint: record.Checkpoint{WallTimeMs: wallTimeMs}}}
 	}
 	job := &ledger.Job{Ack: &record.Ack{Record: &record.Assignment{Relay: &record.Endpoint{Worker: record.WorkerID{Owner: 2}}}, Inclusion: newInclusion(1000)}}
 	f.outages.addSample(4000, []string{"owner2/0"})
-	for wallTimeMs, expected := range map[uint64][]string{
-		2000: {"owner5/0"}, 3500: {"the relay owner2/0, which was down", "owner5/0"}, 4500: {"the relay owner2/0, which was down"},
-	} {
+	for _, wallTimeMs := range []uint64{2000, 3500, 4500} {
 		extension := &record.Proven[*record.Extension]{Record: &record.Extension{Reason: record.ReasonOverdue}, Inclusion: newInclusion(wallTimeMs)}
-		require.Equal(t, expected, f.describeCauses(job, extension, []record.WorkerID{{Owner: 5}}), "extension at %d ms", wallTimeMs)
+		require.Equal(t, []string{"owner5/0"}, f.describeCauses(job, extension, []record.WorkerID{{Owner: 5}}), "extension at %d ms", wallTimeMs)
 	}
 }
 
