@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -122,8 +124,12 @@ const maxStatusDelay = 10 * time.Second
 // feed.ConfirmationCount seats. Their third highest height is one that two liars cannot raise, nor lower if five answer.
 func (c *Client) findLogEnd(ctx context.Context) (feed.Position, error) {
 	question := poll[uint64]{seats: c.listSeats(0), isFinal: func(uint64) bool { return true }}
+	var ready firstReadyHeights
 	question.ask = func(ctx context.Context, seat devicev1connect.DeviceServiceClient, _ bool) (uint64, error) {
 		response, err := seat.GetStatus(ctx, new(devicev1.GetStatusRequest))
+		if response.GetStatus().GetReady() {
+			ready.addHeight(response.GetStatus().GetHeight())
+		}
 		return response.GetStatus().GetHeight(), err
 	}
 	warning := time.AfterFunc(partialGrace, func() {
@@ -163,7 +169,36 @@ func (c *Client) findLogEnd(ctx context.Context) (feed.Position, error) {
 	if err != nil || ctx.Err() != nil {
 		return feed.Position{}, cmp.Or(err, context.Cause(ctx))
 	}
-	return feed.Position{Height: min(findConfirmedHeight(firstHeights), findConfirmedHeight(listValues(replies))) + 1}, nil
+	return feed.Position{Height: min(findConfirmedHeight(firstHeights), findConfirmedHeight(listValues(replies)), ready.getLimit()) + 1}, nil
+}
+
+// firstReadyHeights collects the heights that ready seats state within minorityGrace of the first such answer.
+// A later answer may follow a silence, which looks like a slow link, and cover results that ended during it.
+type firstReadyHeights struct {
+	mutex     sync.Mutex
+	firstTime time.Time
+	heights   []uint64
+}
+
+func (r *firstReadyHeights) addHeight(height uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.heights) == 0 {
+		r.firstTime = time.Now()
+	}
+	if time.Since(r.firstTime) <= minorityGrace {
+		r.heights = append(r.heights, height)
+	}
+}
+
+// getLimit returns the highest height after which the feed may start.
+func (r *firstReadyHeights) getLimit() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.heights) == 0 {
+		return math.MaxUint64
+	}
+	return findConfirmedHeight(r.heights)
 }
 
 // findConfirmedHeight returns the height that feed.ConfirmationCount of heights reach, or the lowest of fewer.

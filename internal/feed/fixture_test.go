@@ -58,6 +58,7 @@ type fixture struct {
 
 // testSeat implements the part of deviceapi.Backend that reads use.
 type testSeat struct {
+	isStalled atomic.Bool
 	deviceapi.Backend
 	fs     vfs.FS
 	ledger *ledger.Ledger
@@ -79,7 +80,7 @@ func (s *testSeat) GetPrincipalKey(record.Principal) (record.PublicKey, bool) {
 }
 
 func (s *testSeat) GetStatus() *devicev1.Status {
-	return &devicev1.Status{Ready: true, Height: s.ledger.GetLastHeight()}
+	return &devicev1.Status{Ready: !s.isStalled.Load(), Height: s.ledger.GetLastHeight()}
 }
 
 func (s *testSeat) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

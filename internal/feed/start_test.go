@@ -12,6 +12,7 @@ import (
 
 	"github.com/kaldmark-port/tallyport/client"
 	"github.com/kaldmark-port/tallyport/internal/feed"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/testnetwork"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -91,6 +92,7 @@ func TestLatestCursorIgnoresAStaleSeatThatAnswersFirst(t *testing.T) {
 							seat.api.Publish(entry)
 						}
 					}
+					f.seats[0].isStalled.Store(true)
 					f.setLinks(testnetwork.Link{Delay: roundTrip / 2}, allOwners[nearCount:]...)
 					f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, nil, time.Minute)
 				})
@@ -108,5 +110,40 @@ func TestLatestCursorOmitsNothingOfAShortOutage(t *testing.T) {
 		time.AfterFunc(5*time.Second, func() { f.setLinks(testnetwork.Link{}, allOwners...) })
 		endedCount := len(listExpected(getTestLog()[:startCount], client.WatchOptions{}))
 		f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, listExpected(getTestLog(), client.WatchOptions{})[endedCount:], time.Minute)
+	})
+}
+
+func TestLatestCursorOmitsNothingOfAShortSilence(t *testing.T) {
+	for reachableCount := 1; reachableCount < record.Quorum; reachableCount++ {
+		t.Run(fmt.Sprint(reachableCount, " seats"), func(t *testing.T) {
+			runWithFixture(t, func(_ *testing.T, f *fixture) {
+				const startCount = 50
+				f.appendEntries(getTestLog()[:startCount]...)
+				f.setLinks(testnetwork.Link{Paused: true}, allOwners[reachableCount:]...)
+				time.AfterFunc(500*time.Millisecond, func() { f.appendEntries(getTestLog()[startCount:]...) })
+				time.AfterFunc(3*time.Second, func() { f.setLinks(testnetwork.Link{}, allOwners...) })
+				endedCount := len(listExpected(getTestLog()[:startCount], client.WatchOptions{}))
+				f.requireFeed(client.WatchOptions{Cursor: client.LatestCursor}, listExpected(getTestLog(), client.WatchOptions{})[endedCount:], time.Minute)
+			})
+		})
+	}
+}
+
+// The answers equal those of a current seat beside six that are silent while the log grows.
+func TestLatestCursorIgnoresAStaleSeatThatClaimsToBeReady(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, entry := range getTestLog()[:50] {
+			for _, seat := range f.seats[1:] {
+				require.NoError(t, seat.ledger.Append(entry))
+				seat.api.Publish(entry)
+			}
+		}
+		f.setLinks(testnetwork.Link{Delay: time.Second}, allOwners[1:]...)
+		results, _ := f.watchResults(reader, client.WatchOptions{Cursor: client.LatestCursor}, 1, time.Minute)
+		var violation error
+		if len(results) > 0 {
+			violation = fmt.Errorf("the feed has %d results that ended before its start", len(results))
+		}
+		knownbug.ExpectFailure(t, "TF2", violation)
 	})
 }

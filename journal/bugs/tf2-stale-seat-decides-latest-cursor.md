@@ -1,6 +1,6 @@
 # TF2: one stale seat decided where `--cursor latest` started
 
-State: fixed
+State: partly fixed
 
 Found by a model that wrote none of the code.
 
@@ -13,4 +13,7 @@ Ignoring a seat that is not ready was rejected, since a liar states any phase. S
 
 **Test.** `TestLatestCursorIgnoresAStaleSeatThatAnswersFirst`. `TestLatestCursorOmitsNothingOfAShortOutage` checks the other side.
 
-**Cost.** With three or four silent seats, the feed starts after 10 s instead of 1 s. With five or six, a silence under 10 s counts as a slow link, so the feed starts at its end. The first batch tells when.
+**Cost.** With three or four silent seats, the feed starts after 10 s instead of 1 s.
+
+**Still open.** This fix took a silence under 10 s for a slow link, and omitted jobs. Since [TL2](tl2-latest-cursor-omits-job-of-short-silence.md), the first ready seats cap the start again.
+So a stale seat that states that it is ready, and answers over 1 s before the others, still moves the start back. `TestLatestCursorIgnoresAStaleSeatThatClaimsToBeReady` is expected to fail.
