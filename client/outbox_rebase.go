@@ -27,16 +27,21 @@ func (h *Handle) recordSubmission() {
 	}
 }
 
+// isRecentlySent reports whether a denial that arrives now shows that the request of h has not run since h.sentAt.
+func (h *Handle) isRecentlySent() bool {
+	newJobTime := h.device.shard.client.getNewJobTime()
+	if h.pinned {
+		newJobTime += relayFallbackTime // A gateway sends each device's first job without its head, so an archived ID is common.
+	}
+	return time.Since(h.sentAt) < newJobTime
+}
+
 // startRebase handles the oldest unacked job h, whose request is void, archived or behind a gap. The caller holds
 // the shard's mutex.
 func (d *Device) startRebase(h *Handle) {
 	d.state = stateRebasing
 	d.stopSending()
-	newJobTime := d.shard.client.getNewJobTime()
-	if h.pinned {
-		newJobTime += relayFallbackTime // A gateway sends each device's first job without its head, so an archived ID is common.
-	}
-	if h.isArchived() && time.Since(h.sentAt) < newJobTime {
+	if h.isArchived() && h.isRecentlySent() {
 		h.sentAt = time.Time{} // The ID was archived before this request could run.
 	}
 	cause := rebaseCause{request: h.request, proof: h.voidProof, isArchived: h.isArchived(), sentAt: h.sentAt}

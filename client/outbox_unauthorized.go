@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // This file keeps the jobs of a device that is not enrolled. ErrUnauthorized ends a handle, but not its job.
@@ -16,6 +17,9 @@ func (d *Device) failUnauthorized() {
 	d.state, d.sentLimit = stateUnauthorized, 1
 	d.stopSending()
 	s.scheduleDeadline(&d.deadline, addJitter(maxRetryDelay))
+	if len(d.unacked) > 0 && d.unacked[0].isRecentlySent() {
+		d.unacked[0].sentAt = time.Now() // It has not run yet. A copy in transit may still run, so sentAt is not cleared.
+	}
 	for index, h := range d.unacked {
 		switch {
 		case h.ack != nil || h.ended:

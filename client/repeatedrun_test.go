@@ -341,3 +341,22 @@ func TestResubmitRecognizesTheArchivedRequestOfADeniedCall(t *testing.T) {
 		})
 	}
 }
+
+func TestResubmitThatWaitsForItsEnrollmentHasNotRun(t *testing.T) {
+	runOnBothPaths(t, func(t *testing.T, f *fixture) {
+		earlier := f.newCamera()
+		f.runJob(earlier, f.newJob())
+		f.runJob(earlier, f.newJob())
+		device, job, ctx := f.newCamera(), f.newJob(), f.newContext(5*time.Minute)
+		job.CaptureTime = time.Now()
+		f.Log.SetKey(cameraPrincipal, record.PublicKey{})
+		_, err := device.Resubmit(ctx, newCameraJobID(1), job)
+		require.ErrorIs(t, err, client.ErrUnauthorized)
+		time.Sleep(time.Minute)
+		f.Log.Prune()
+		f.Log.SetKey(cameraPrincipal, device.GetIdentity().GetPublicKey())
+		_, err = device.Resubmit(ctx, newCameraJobID(1), job)
+		require.ErrorIs(t, err, client.ErrArchived)
+		require.NotErrorIs(t, err, client.ErrInconclusive)
+	})
+}

@@ -20,4 +20,4 @@ By reading, a gateway forgets such a denied request at a restart. It would run a
 
 **Test.** `TestResubmitTellsItsOwnArchivedRequestFromAnEarlierOne` and `TestResubmitRecognizesTheArchivedRequestOfADeniedCall`. They cover the SDK. The gateway's condition was checked only with the tester's script.
 
-**Cost.** As for TB4, a first job that never ran can end as "may have run", if another writer used the device and the seats pruned while it waited for an answer.
+**Cost.** As for TB4, a first job that never ran can end as "may have run", if another writer used the device and an outage delayed the answer ([TL1](tl1-first-job-falsely-uncertain.md)).
