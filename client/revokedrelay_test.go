@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kaldmark-port/tallyport/internal/deviceprotocol"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 	"github.com/kaldmark-port/tallyport/internal/seat/deviceapi/deviceapitest"
 	"github.com/kaldmark-port/tallyport/record"
 )
@@ -43,7 +45,12 @@ func TestRevokedRelayGetsOnlyTheNextJob(t *testing.T) {
 				f.runJob(devices[0], f.newJob())
 				revoked := f.revokeBusiestRelay(behavior)
 				f.finishLoad(f.startLoad(devices, 10, time.Second))
-				require.EqualValues(t, 1, revoked.RequestCount.Load())
+				require.LessOrEqual(t, int(revoked.RequestCount.Load()), 1)
+				var violation error
+				if revoked.RequestCount.Load() > 0 {
+					violation = errors.New("the revoked relay got the device's next job")
+				}
+				knownbug.ExpectFailure(t, "RE4", violation)
 			})
 		})
 	}

@@ -60,7 +60,6 @@ These had been loosened or deleted. Each former limit is now an expected failure
 | SP2 | Submissions of 180 jobs with withheld acks; jobs of 40 that wait for a silent seat; tries in 2 s | 270; 1; 13 | 333; up to 4; at least 4 |
 | SP3 | Refusals within a share at a small fleet's start | 0 | 13 |
 | T3 | p99 of the owner beyond its share beside pulses of withholders; of all owners beside a flood of 2 s jobs | 150; 93 ms | 621; 1,380 |
-| DC1 | Every job ends beside two liars and a wiped seat that has caught up | Checked by the simulator | Its liars always close jobs while an honest seat lacks triples, and that seat counts as recovering. One staged job stays open. |
 
 F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed 0, two cases of stalled inputs, and three of 40 random scenarios. Two other scenarios now pass, and seed 41 no longer runs.
 
@@ -69,7 +68,6 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 | Test | What it lost |
 |---|---|
 | The simulator's load tests | `maxTail` is 8 times the fault-free p99 since direct certificates: 96 ms against 12. Late messages give 54 ms, and the other four attacks 12. The tail counts from 4 s after the onset instead of 2.5. Nothing bounds a slow worker's tail, or the latency and refusals of an owner beyond its share. |
-| `submit.txtar` | It compares no height or time between the first certificate and the fetched one, even if neither is direct. The resubmitted one must still equal the fetched one. |
 | The byzantine `fallback` scenario | Its assertions are unchanged. Its lies and its censoring start at 500 ms of 4 s, so they no longer meet a device's first contact. |
 | Growing floods, floods of one owner, a flood that starts after the honest load | They pass without relays, but take minutes of CPU, and stay deleted. |
 | `TestOpenWorkIsBounded...`, `TestEachDimensionIsBounded` | 13 s of the fleet's work instead of 4.5, and 34,000 jobs instead of 5,000. T4 was not fixed: its limit is gone. |
@@ -78,7 +76,6 @@ F2, N56-3 and T3 had already taken cases that passed before: a late flood's seed
 | `checkTwoOwnersCannotFailAJob`, `runRelayWithoutSeats`, `runWithholdingFlood` | No avoidance after a differing vote on a user's kernel. Only transcripts show that voting workers behind a silent seat count as capacity. The flood's run no longer waits for every certificate. |
 | `TestRivalRelayCannotHarmItsCarrier` | A rival may have 16,384 requests plus 1,000 a second proposed, instead of 2,048 plus 200. |
 | `TestDeviceGetsItsJobsBackIfTheLogTakesNone`, `TestHeldRunGetsNoInputIfTheLogRefusesTheJob` | Only streamed inputs. With an inline one the first misses its 2,001 ms by 0.4 ms, and a held run gets the input by design. |
-| The lab's fingerprint of a certified outcome, and `requireSameOutcome` | The lab compares no height or root between a client and the ledger, even for the log's certificates. The other omits heights only for a direct one. |
 | The simulator's coverage counters | A counter that is still 0 may use three times as many further seeds. Two thirds of all seeds always certify directly, so fewer jobs depend on the log's outcome. |
 
 ### As strict, or gone with a mechanism
@@ -107,3 +104,29 @@ The third made `TestRelayedLongJobsFailNoJob/one_slot` an expected failure, whic
 | The scheduler's tests of snapshot parts, restores and constants, and its fuzzer | Stricter: they also compare the cached parts. |
 | `TestRelayedLongJobsFailNoJob/longest` | Stricter: an expected failure became an assertion. |
 | Fixtures, harnesses, tables of cases, and the golden transcripts of new rules | No assertion changed. |
+
+## Since adaefac2
+
+Models that wrote none of these changes read them. The last column has their verdict.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The tests of direct certificates, their Spin model, five planted bugs and four lies | Deleted with the mechanism. | They covered only that. No test now gives the new SDK a direct certificate from a live cluster. |
+| `submit.txtar`, the lab's fingerprint, `requireSameOutcome` | They compare heights again. | Stricter |
+| `TestLiveUpgradeOfThePreviousRelease` | It runs two releases, restarts no late seat by hand, and restarts all seats after each step. | Stricter |
+| The same | It allows the input of a `Start` that it has killed before the job was stored. It had failed 2 of about 20 runs. | **Slightly weaker,** and justified |
+| `TestRelayAndReplicaWorkWithoutTheirSeats` | Restored to its form before adaefac2, whose failures were HI3. | Stricter |
+| `TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped` | It counts reads while the workers are paused. It had counted 4 s later by mistake, and failed 3% of its runs, also at adaefac2. | @@READS@@ |
+| `TestReplicaWithoutItsSeatDialsTheOthers` | It requires the dials before an offer, since a revocation must be known by then. | Its last wait had lost the offer, and was repaired |
+| `relayprotocol/revoked_test.go` | Deleted with its message. Two tests of the directory have its cases. | Two cases were missing, and were added |
+| `TestReleasedRunCostsOnlyWhatItUsed`, the relay's model, `deviceapitest`, three planted bugs | They follow the new messages and charges. No limit changed. | As strict |
+| The simulator's check of unlogged work | Twice the credit and one run for each slot, only in the new seeds with underpriced runs. | As strict elsewhere |
+| `TestBadMessagesAreRefused`, `TestEqualMessagesUnderOnePacketIDAreSeparateJobs` | A message waits for space. An expected failure became an assertion. | Stricter |
+| `TestJobWaitsForItsDevicesEnrollment` | It restores a key by name, since a CSV no longer does. | As strict |
+| `TestPrefixOfAnAppendedImageIsTruncated`, `TestUnseenAbortedOverwriteIsNotCertified`, both new | They accept what whole photos can look like (TI4). | @@JPEG@@ |
+| Two generators of `cold-chain` | Their footers have the computed mean instead of constants that the rows contradicted. | At least as strict |
+| `TestTextIsLimitedAndChangesNoScore` | Its predecessor required that text lowers the rounds, which was TD8. | Justified. Nothing now requires text to be charged. |
+| `ordinary-exports.txt` | Three more of 148 need `time_zone`, since their notes have the form of a zone. | **Weaker** |
+| `TestSlowStructuresAreCharged`, `TestAdobeJPEGStaysWithinDecodedLimit` | Their JPEGs lacked scans, which is now rejected. | The first had become weaker, and was repaired |
+| The status page's test of a stutter | It accepts either tense after a reload, and requires the past one for an old delay. | As strict in substance |
+| The expected failures of SD3 and PC3's lost sessions | Now assertions. | Stricter |

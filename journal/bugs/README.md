@@ -1,10 +1,30 @@
 # Bugs
 
 One entry for each bug, with those that are not wholly fixed first. [The README](../../README.md#known-issues) tells users what to do about those, and [one table](queues-and-admission.md) says why those of queues and admission remain.
-An ID that starts with N names a find of a later test, by a model that wrote none of the code. An entry without an ID began as a lead from reading the code.
+An ID that starts with N, or with two letters, names a find of a later test, by a model that wrote none of the code. An entry without an ID began as a lead from reading the code.
 
 | ID | Bug | State |
 |---|---|---|
+| FO4 | [A relay drops an acked job's input 40 s into an outage](fo4-outage-drops-acked-input.md) | open |
+| FO5 | [A job with only held runs enters the log with one copy of its input](fo5-held-runs-leave-one-copy.md) | open |
+| HI1 | [An outage of the quorum fails jobs whose slow upload has just ended](hi1-outage-drops-submitted-input.md) | open |
+| LI1 | [An honest owner that was late once stays suspect](li1-missed-shadows-keep-owner-suspect.md) | open |
+| LI2 | [After an outage, the devices' redials stall the log](li2-redials-stall-the-log.md) | open |
+| LI3 | [Short input memory fails accepted long jobs](li3-short-input-memory-fails-jobs.md) | open |
+| LI4 | [An honest owner whose workers are slow for 5 s is penalized](li4-slow-workers-penalize-owner.md) | open |
+| OP8 | [The upgrade's steps fail accepted jobs of 8 s](op8-upgrade-fails-long-jobs.md) | open |
+| OP9-stopped | [A consortium that has lost all snapshots of its epoch cannot continue](op9-old-binary-after-the-switch.md#a-consortium-that-has-already-stopped) | open |
+| PC3 | [Equal MQTT messages under one packet ID were one job](pc3-reused-packet-id.md) | partly fixed |
+| PG3 | [A timeline called a healthy worker overdue](pg3-healthy-worker-called-overdue.md) | partly fixed |
+| SD4 | [A slow upload that ends while all seats are down fails](sd4-upload-ends-while-seats-are-down.md) | partly fixed |
+| TA1 | [A replaced owner's last certificate never reached its device](ta1-replaced-owner-loses-last-certificate.md) | partly fixed |
+| TA3 | [A job with a large output could not be read on a slow link](ta3-large-output-unreadable-on-a-slow-link.md) | partly fixed |
+| TD7 | [cold-chain: ordinary notes were rejected even with all four parameters](td7-ordinary-notes.md) | partly fixed |
+| TD9 | [cold-chain reads some misleading logs at face value](td9-face-value.md) | open |
+| TH5 | [Intact plates on a dark background became unreadable](th5-rounded-plate-unreadable.md) | open for small bolts |
+| TI7 | [One stalled device held all input memory](ti7-stalled-device-holds-memory.md) | partly fixed |
+| TK6 | [A stopped worker's offer keeps a version the default](op4-new-workers-withdraw-kernels.md#te1-to-te3-faults-of-the-first-fix) | within the promises; the code is unchanged |
+| US2 | [An aborted upload of a JPEG was certified](us2-aborted-jpeg-is-certified.md) | partly fixed |
 | C6-isolated | [A seat that missed a revocation accepts the revoked key](c6-isolated-seat-accepts-revoked-key.md) | open |
 | F1 | [A seat that applies the log seconds late is called suspect](../delivered-work.md#what-remains) | open |
 | F2 | [Withholders that flood later can get an owner beyond its share refused](../delivered-work.md#a-suspect-gives-way-and-only-a-flood-is-penalized) | open |
@@ -60,8 +80,6 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | SP1 | [Without a relay, the counters miss the former limits under attack](../changed-tests.md#expected-failures) | open |
 | SP2 | [The SDK's fallback keeps using a bad own seat](../changed-tests.md#expected-failures) | open |
 | SP3 | [A small fleet's first window refuses owners within their shares](../changed-tests.md#expected-failures) | open |
-| PC3 | [Equal MQTT messages under one packet ID are one job](pc3-reused-packet-id.md) | open |
-| DC1 | [Two liars and one wiped seat keep a hedged direct job open](../changed-tests.md#expected-failures) | open |
 | T8 | [Some tests were likely to fail now and then](t8-flaky-tests.md) | partly fixed |
 | T9 | [Jobs without inputs stopped a fleet of slow machines](t9-inputless-jobs-stop-a-slow-fleet.md) | partly fixed |
 | Y1-resend | [Replays of many signatures get an owner's resent requests refused](y1-resend-on-new-connection.md) | partly fixed |
@@ -495,6 +513,128 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 | - | [An unsettled seat stayed `upgrading` on an idle log](lead-unsettled-seat-on-idle-log.md) | fixed |
 | - | [Block catch-up asked several peers for one range, and never finished on a slow link](range-copies-on-slow-link.md) | fixed |
 | - | [Retired worker keys: honest workers kept two connections to each](retired-worker-keys.md) | fixed |
+| CO1 | [Relays accepted a revoked device if their seat had missed an epoch's end](co1-stale-keys-after-epoch-snapshot.md) | fixed |
+| CO2 | [Two liars and a truncated file let the log fail a certified job](fo1-direct-certificate-contradicts-log.md) | fixed |
+| CO3 | [A recovering seat accepted revoked keys from relays](co3-recovering-seat-accepts-revoked-keys.md) | fixed |
+| DC1 | [Two liars and one wiped seat kept a hedged direct job open](fo1-direct-certificate-contradicts-log.md) | fixed |
+| FO1 | [Two liars and one retired key gave a job a second outcome](fo1-direct-certificate-contradicts-log.md) | fixed; certificates of rules version 50 keep the weakness |
+| FO2 | [A lying carrier made a relay spin forever](fo2-withheld-outcome.md) | fixed |
+| FO3 | [One worker key stalled all jobs with large skipped requests](fo3-large-skipped-requests.md) | fixed |
+| FO6 | [A revoked key read its device's whole history](fo6-revoked-device-reads-history.md) | fixed |
+| FO7 | [An MQTT message was acked without a job or a refusal](fo7-mqtt-refusal-is-dropped.md) | fixed |
+| FO8 | [A broker's backlog was drained and refused](fo8-mqtt-backlog-is-refused.md) | fixed |
+| FO9 | [A job that was refused as `disk_full` ran, and its retry ran again](fo9-refused-job-runs.md) | fixed |
+| GW1 | [Pending jobs of denied devices stopped all others](gw1-denied-devices-block-gateway.md) | fixed |
+| GW2 | [A gateway filled its own reserve, and neither finished nor started](gw2-inputs-exhaust-reserve.md) | fixed |
+| GW3 | [One job's result file replaced another's](gw3-result-replaces-result.md) | fixed |
+| GW4 | [One slow MQTT message blocked all others for good](gw4-slow-message-blocks-mqtt.md) | fixed |
+| GW5 | [One sensor's wrong kernel name stalled all MQTT devices](gw5-unknown-kernel-stalls-mqtt.md) | fixed |
+| GW6 | [A running gateway kept a device's replaced key](gw6-replaced-key-is-ignored.md) | fixed |
+| GW7 | [A full watched directory never recovered, and its files ran twice](gw7-full-watched-directory.md) | fixed |
+| GW8 | [Files in different subdirectories entered the log out of order](gw8-directory-reorders-files.md) | fixed |
+| GW9 | [An outdated manifest made a gateway refuse valid jobs as invalid](gw9-stale-manifest-refuses-jobs.md) | fixed |
+| GW10 | [An MQTT backlog exceeded the gateway's memory limit](gw10-mqtt-backlog-in-memory.md) | fixed |
+| GW11 | [A job that waited for its enrollment failed as "may have run"](gw11-pending-job-fails-after-pruning.md) | fixed |
+| GW12 | [Some valid names got no result](gw12-valid-names-get-no-result.md) | fixed |
+| GW13 | [A form's encoded field or option was certified as an input](gw13-form-fields-are-misread.md) | fixed |
+| GW14 | [A webhook beyond the 24th skipped its first results](gw14-latest-cursor-skips-results.md) | fixed |
+| HI2 | [Devices stayed at relays that were cut off](hi2-partitioned-relays-keep-devices.md) | fixed |
+| HI3 | [A relay without its seat kept a stale fleet, and refused every job](hi3-stale-fleet-refuses-jobs.md) | fixed |
+| KE1 | [cold-chain ignored a second header with another unit, zone or column order](ke1-second-header.md) | fixed |
+| KE2 | [A `wide` kernel created a NaN, and x86-64 and Arm gave two outputs](ke2-nan-from-rounded-sums.md) | fixed |
+| KE3 | [Rounding lost small values, so a night frame got another class](ke3-small-values-rounded.md) | fixed |
+| KE4 | [An integer output above 2^24 was rounded](ke4-integer-output-rounded.md) | fixed |
+| KE5 | [The builder dropped the zeros of a `Pad` before a `MaxPool`](ke5-pad-before-max-pool.md) | fixed |
+| KE6 | [cold-chain read `GMT+1.0` as +10:00](ke6-offset-notation.md) | fixed |
+| KE7 | [cold-chain ignored a time or AM/PM column](ke7-time-column-ignored.md) | fixed |
+| KE8 | [`plate-read` certified a part of a number that has two tones](ke8-two-tone-plate.md) | fixed |
+| KE9 | [cold-chain accepted a header that contradicts a parameter](ke9-contradicted-parameter.md) | fixed |
+| KE10 | [A progressive JPEG that lacks scans got a verdict](ke10-jpeg-lacks-scans.md) | fixed |
+| KE11 | [The ONNX builder refused listed operators](ke11-listed-operators-refused.md) | fixed |
+| KE12 | [No parameter got a remark of two lines read](ke12-multiline-remark.md) | fixed |
+| KE13 | [The builder's `memory_mib` ignored activations](ke13-memory-limit-ignores-activations.md) | fixed |
+| KE14 | [An ONNX kernel rejected progressive JPEGs from about 13 million pixels](ke14-large-progressive-jpeg.md) | fixed |
+| OP1 | [`kernel uninstall` undid a rollback](op1-uninstall-undoes-rollback.md) | fixed |
+| OP2 | [An amendment gave a released version other files](op2-amendment-replaces-released-files.md) | fixed |
+| OP3 | [`kernel install` failed in the seat's pod](op3-kernel-install-in-seat-pod.md) | fixed |
+| OP4 | [Workers without their installed kernels failed jobs, and brought a rolled-back version back](op4-new-workers-withdraw-kernels.md) | fixed |
+| OP6 | [A revoked worker got inputs from an owner whose seat was down](op6-revoked-worker-keeps-getting-inputs.md) | fixed |
+| OP7 | [A seat that restarted after the switch stayed on the old binary](op9-old-binary-after-the-switch.md) | fixed |
+| OP9 | [The old binary overwrote the new epoch's snapshots](op9-old-binary-after-the-switch.md) | fixed |
+| PG1 | [A timeline had a wrong wait after the device changed its relay](pg1-wait-after-relay-failover.md) | fixed |
+| PG2 | [The status page did not name a worker that was down](pg2-down-worker-not-named.md) | fixed |
+| PG4 | [The slowest jobs listed a rejected input as certified](pg4-rejected-job-listed-as-certified.md) | fixed |
+| PG5 to PG10 | [The two pages named a wrong cause](pg5-pg10-misleading-messages.md) | fixed |
+| RE1 | [A relay spun forever after a late proposal](re1-relay-spins.md) | fixed |
+| RE3 | [One worker key took rivals' slots beyond its credit](re3-unlogged-runs.md) | fixed |
+| RE4 | [A revoked worker key went on getting its devices' inputs](re4-revoked-relay-keeps-devices.md) | fixed |
+| RE5 | [Copies of an honest worker's key made its owner suspect](re5-copied-worker-key.md) | fixed |
+| RE6 | [An input was neither kept nor counted after its relay had paused](re6-abandoned-upload.md) | fixed |
+| RE8 | [Workers ignored a kernel's input cost](re8-input-cost.md) | fixed |
+| RG1 | [cold-chain dropped readings in whole degrees outside the table](rg1-whole-degree-rows.md) | fixed |
+| RG2 | [cold-chain dropped last readings that lack their time](rg2-rows-without-time.md) | fixed |
+| RG3 | [cold-chain ignored a time zone in words](rg3-zone-in-words.md) | fixed |
+| RG4 | [Six logs of 60 KB blocked the workers for minutes](rg4-unbounded-text.md) | fixed |
+| RG5 | [cold-chain took a letter of another word for the unit](rg5-letter-as-unit.md) | fixed |
+| SD1 | [A feed without a cursor skipped pruned results silently](sd1-feed-skips-pruned-results.md) | fixed |
+| SD2 | [A certified job of a shared directory never returned to its caller](sd2-lost-report.md) | fixed |
+| SD3 | [On a lossy slow uplink a device bypasses healthy relays, and its job fails](sd3-lossy-uplink-bypasses-relays.md) | fixed |
+| SD5 | [A revoked device got certificates while its owner's seat was down](sd5-revoked-device-reads-through-relay.md) | fixed |
+| SD6 | [A scoped reader was told that a kept input is not kept](sd6-scoped-reader-input-not-kept.md) | fixed |
+| SD7 | [`--cursor latest` omitted results until five seats answered](sd7-latest-cursor-needs-five-seats.md) | fixed |
+| TA2 | [A batch with large outputs congested a slow link](ta2-large-outputs-congest-a-slow-link.md) | fixed |
+| TB1 | [A key was certified twice after a gateway's crash and restart](tb1-restarted-job-runs-twice.md) | fixed |
+| TB2 | [A webhook skipped results that four seats still held](tb2-webhook-skips-held-results.md) | fixed |
+| TB3 | [A slow consumer of a feed got a false "pruned"](tb3-slow-consumer-false-denial.md) | fixed |
+| TB4 | [A request whose ID was archived got a new one, and ran twice](tb4-archived-request-renumbered.md) | fixed |
+| TB5 | [The retry of a certified key was refused once its kernel was retired](tb5-retry-refused-after-retirement.md) | fixed |
+| TB6 | [Of 32 webhooks with one reader, three delivered nothing, and none showed as blocked](tb6-webhooks-starve.md) | fixed |
+| TC1 | [Three large prunes stopped the log](tc1-prune-stalls-the-log.md) | fixed |
+| TC2 | [A worker outside its owner's new networks went on as a relay](tc2-excluded-worker-keeps-relaying.md) | fixed |
+| TC3 | [A seat on a backup gave its relays the backup's fleet](tc3-restored-seat-sends-old-fleet.md) | fixed |
+| TD1 | [cold-chain: a long header made notes cost 200 times their charge](td1-long-header.md) | fixed |
+| TD2 | [cold-chain: a stray quotation mark dropped rows and their excursion](td2-quote-hides-rows.md) | fixed |
+| TD3 | [cold-chain: a column of durations replaced the time of a timestamp](td3-duration-as-time.md) | fixed |
+| TD4 | [cold-chain: "off" or "no" about something else hid a zone or a unit](td4-denial.md) | fixed |
+| TD5 | [cold-chain: an offset under an unknown label was ignored](td5-ignored-offset.md) | fixed |
+| TD6 | [cold-chain: a column named AM/PM with `p. m.` or `P` was ignored](td6-meridiem.md) | fixed |
+| TD8 | [cold-chain: remarks turned anomaly_score from 2 into 50](td8-text-changes-score.md) | fixed |
+| TE1 to TE3, TK7 | [A retained offer outlived its workers or its source, or ended too early](op4-new-workers-withdraw-kernels.md#te1-to-te3-faults-of-the-first-fix) | fixed |
+| TF1 | [On a full disk, processes took the sender role from each other](tf1-full-disk-restarts-uploads.md) | fixed |
+| TF2 | [One stale seat decided where `--cursor latest` started](tf2-stale-seat-decides-latest-cursor.md) | fixed |
+| TF3 | [A gateway ran a device's first key twice after a lost ack and a prune](tf3-first-key-runs-twice.md) | fixed |
+| TF4 | [A large output could not be read on a slow link while the owner's seat was down](tf4-large-output-without-own-seat.md) | fixed |
+| TG1 | [A burst with an understated cost got unlogged runs far beyond the credit](tg1-deferred-runs.md) | fixed |
+| TG2 | [A paused worker charged an honest owner for its pause](tg2-pause-charged.md) | fixed |
+| TG3 | [The exit timeout cut the time for the kept inputs](tg3-exit-timeout.md) | fixed |
+| TG4 | [A run that the log had withdrawn started again without credit](tg4-withdrawn-run.md) | fixed |
+| TG5 | [One stalled transfer made an idle link full for other owners](tg5-link-full.md) | fixed |
+| TH1 | [A job of night photos exceeded `timeout_ms`](th1-precise-graph-exceeds-timeout.md) | fixed |
+| TH2 | [Night photos ran 18 times their cost, and acked jobs failed](th2-cost-omits-precise-graph.md) | fixed |
+| TH3 | [The check on unusual images ignored integer outputs](th3-integer-outputs-unchecked.md) | fixed |
+| TH4 | [A zero-filled JPEG got a wrong verdict](th4-zero-filled-jpeg.md) | fixed |
+| TI1 | [One stalled MQTT device blocked all others without a time limit](ti1-stalled-device-blocks-mqtt.md) | fixed |
+| TI2 | [A replaced key reordered the device's waiting jobs](ti2-replaced-key-reorders-jobs.md) | fixed |
+| TI3 | [A stall during a scan suspended that inbox for four times as long](ti3-stall-suspends-inbox.md) | fixed |
+| TI4 | [Whole JPEGs got no result](ti4-whole-jpeg-is-refused.md) | fixed |
+| TI5 | [A clean restart wrote result files again](ti5-restart-repeats-results.md) | fixed |
+| TI6 | [A complete JPEG counted as spliced](ti6-whole-overwrite-is-refused.md) | fixed |
+| TJ1 | [With three seats running, a resumed job was reported as refused](tj1-resume-needs-four-seats.md) | fixed |
+| TJ2 | [A replaced owner's workers stayed in every directory](tj2-replaced-owner-keeps-workers.md) | fixed |
+| TJ3 | [After an outage, slow uploads left healthy relays and failed](tj3-outage-sends-slow-uploads-to-seats.md) | fixed |
+| TJ4 | [A departed device's collection of an unused ID never ended](tj4-departed-collection-never-ends.md) | fixed |
+| TK1 | [cold-chain: a column of times of day beside midnights was ignored](tk1-ignored-time-of-day.md) | fixed |
+| TK2 | [cold-chain: `temperature_column` dropped readings beyond the header](tk2-readings-beyond-header.md) | fixed |
+| TK3 | [cold-chain: one unquoted decimal comma was truncated](tk3-single-decimal-comma.md) | fixed |
+| TK4 | [cold-chain: a denial of UTC within a longer note was ignored](tk4-denial-of-utc.md) | fixed |
+| TK5 | [cold-chain: `ignore_lines=-3` dropped a last row with an invalid time](tk5-footer-drops-row.md) | fixed |
+| US1 | [The gateway deleted a photo that scp was uploading](us1-upload-is-deleted.md) | fixed |
+| US3 | [No metric or alert showed files that wait](us3-waiting-files-raise-no-alert.md) | fixed |
+| US4 | [Photos in a camera's own subdirectory were never taken, and were read in every scan](us4-read-only-subdirectory.md) | fixed; the operator grants the permission |
+| US5 | [An error's advice enrolled revoked keys again](us5-replace-restores-revoked-keys.md) | fixed |
+| US6 | [One camera's empty subdirectories delayed all cameras](us6-empty-subdirectories-delay-all.md) | fixed |
+| US7 | [The JavaScript verifier gave one report for every named input](us7-verifier-omits-input-name.md) | fixed |
+| | [The upgrade's checks misread the requests in a WAL of an earlier release](stored-submissions-misread.md) | fixed |
 
 ## Refuted leads
 
@@ -518,6 +658,14 @@ An ID that starts with N names a find of a later test, by a model that wrote non
 
 ## Open leads
 
+- `TestSmallBacklogAtARelayTakesOnlyTheTimeOfItsProofs/40` takes about 2 minutes of fake time instead of 1 in about 1% of its runs on busy cores, also at adaefac2. Not traced.
+- A gateway that restarts forgets a request that it sent before its device's enrollment, so that job may run again after a prune. A carrier that lags behind an enrollment drops that device's batch silently.
+- A webhook without a cursor starts, after 10 s, above what only three seats have pruned. Eight slow inboxes may take all of a gateway's scans, and expired MQTT messages may bring PC3 back.
+- An idle worker that hangs is still listed as up. A vote costs its carrier one token, whatever its size.
+- `cold-chain` still ignores a time column with an equipment's name beside midnights, such as `Defrost time`, and a second block of rows with its own names once both columns are set.
+- `job find` has no paging, so about 55 outputs of 64 KiB under one reference may hide older jobs. One device may hold all of its owner's reservations for large outputs.
+- A newcomer keeps a gap in its ledger if its peers have pruned. Restoring a shared archive without `epochs.json` once quarantined valid segments.
+- The old rules alone check an `--add-kernel` in the amendment that upgrades them. A wiped seat briefly has the keys of the last upgrade's snapshot.
 - With the device's own seat down, an upload of 8 s sometimes took 14 to 20 s. A user's kernel that runs on time can clear a true slowdown.
 - Two slow HTTP/2 downloads stalled, perhaps in the test's proxy.
 - After a crash of all workers, a gateway with a backlog did not upload two inputs again in time, once.
