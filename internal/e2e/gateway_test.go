@@ -62,8 +62,16 @@ func TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed(t *testing.T) {
 	process.kill()
 	for _, seat := range c.Nodes[:record.OwnerCount] {
 		waitForSuccess(c.ctx, t, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", fmt.Sprint(seat.Owner), "--wait", "owner0/device/2")
-		run("ledger", "archive", "--config", c.GetConfigPath(seat), "--directory", "archive")
-		run("ledger", "prune", "--config", c.GetConfigPath(seat), "--directory", "archive")
+		// A prune keeps a job while one of its runs may still vote, as after a hedge.
+		waitUntil(c.ctx, t, func() error {
+			run("ledger", "archive", "--config", c.GetConfigPath(seat), "--directory", "archive")
+			run("ledger", "prune", "--config", c.GetConfigPath(seat), "--directory", "archive")
+			read := runCommand(c.ctx, c.Directory, "job", "get", "--manifest", "consortium.toml", "--device", "device", "--seat", fmt.Sprint(seat.Owner), "owner0/device/2")
+			if !strings.Contains(read.stderr, "archived") {
+				return fmt.Errorf("seat %d still serves the job: %s", seat.Owner, read.stderr)
+			}
+			return nil
+		})
 	}
 	require.NoError(t, c.Kill(seats...))
 	require.NoError(t, c.Restart(seats...))
