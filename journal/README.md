@@ -69,6 +69,7 @@ options that were built, and scripts for measurements. [The bug index](bugs/READ
 | [kernels](kernels.md) | Deterministic work that takes a stated time. |
 | [kernel-abstention](kernel-abstention.md) | Rejecting what a kernel cannot judge, and keeping builds in agreement. |
 | [cold-chain-grammar](cold-chain-grammar.md) | Replacing the word lists of `cold-chain` with a closed grammar and parameters. |
+| [fix-costs](fix-costs.md) | What the fixes since adaefac2 cost together. |
 | [cold-chain-known-truth](cold-chain-known-truth.md) | Ignoring a part of a log only if its table accounts for it, with counts on logs whose truth is known. |
 | [cold-chain-gate](cold-chain-gate.md) | The suspect logs that `cold-chain` still reads. |
 | [cold-chain-accounting](cold-chain-accounting.md) | Accounting for every row and cell of a temperature log. |

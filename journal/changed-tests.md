@@ -116,17 +116,27 @@ Models that wrote none of these changes read them. The last column has their ver
 | `TestLiveUpgradeOfThePreviousRelease` | It runs two releases, restarts no late seat by hand, and restarts all seats after each step. | Stricter |
 | The same | It allows the input of a `Start` that it has killed before the job was stored. It had failed 2 of about 20 runs. | **Slightly weaker,** and justified |
 | `TestRelayAndReplicaWorkWithoutTheirSeats` | Restored to its form before adaefac2, whose failures were HI3. | Stricter |
-| `TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped` | It counts reads while the workers are paused. It had counted 4 s later by mistake, and failed 3% of its runs, also at adaefac2. | @@READS@@ |
+| `TestAnotherProcessReadsAnInputOnlyIfTheSenderIsStopped` | It counts reads while the workers are paused. It had counted 4 s later by mistake, and failed 3% of its runs, also at adaefac2. | As strict for its purpose |
 | `TestReplicaWithoutItsSeatDialsTheOthers` | It requires the dials before an offer, since a revocation must be known by then. | Its last wait had lost the offer, and was repaired |
 | `relayprotocol/revoked_test.go` | Deleted with its message. Two tests of the directory have its cases. | Two cases were missing, and were added |
 | `TestReleasedRunCostsOnlyWhatItUsed`, the relay's model, `deviceapitest`, three planted bugs | They follow the new messages and charges. No limit changed. | As strict |
 | The simulator's check of unlogged work | Twice the credit and one run for each slot, only in the new seeds with underpriced runs. | As strict elsewhere |
 | `TestBadMessagesAreRefused`, `TestEqualMessagesUnderOnePacketIDAreSeparateJobs` | A message waits for space. An expected failure became an assertion. | Stricter |
 | `TestJobWaitsForItsDevicesEnrollment` | It restores a key by name, since a CSV no longer does. | As strict |
-| `TestPrefixOfAnAppendedImageIsTruncated`, `TestUnseenAbortedOverwriteIsNotCertified`, both new | They accept what whole photos can look like (TI4). | @@JPEG@@ |
+| `TestPrefixOfAnAppendedImageIsTruncated`, `TestUnseenAbortedOverwriteIsNotCertified`, both new | They accept what whole photos can look like (TI4). | **Weaker.** The lost case is an expected failure (TN2). |
 | Two generators of `cold-chain` | Their footers have the computed mean instead of constants that the rows contradicted. | At least as strict |
 | `TestTextIsLimitedAndChangesNoScore` | Its predecessor required that text lowers the rounds, which was TD8. | Justified. Nothing now requires text to be charged. |
 | `ordinary-exports.txt` | Three more of 148 need `time_zone`, since their notes have the form of a zone. | **Weaker** |
 | `TestSlowStructuresAreCharged`, `TestAdobeJPEGStaysWithinDecodedLimit` | Their JPEGs lacked scans, which is now rejected. | The first had become weaker, and was repaired |
 | The status page's test of a stutter | It accepts either tense after a reload, and requires the past one for an old delay. | As strict in substance |
 | The expected failures of SD3 and PC3's lost sessions | Now assertions. | Stricter |
+
+These last changes had no second reader:
+
+| Test | Change |
+|---|---|
+| `TestGatewayRepeatsNoArchivedJobAndReportsTheGapInItsFeed` | It repeats the prune until each seat says `archived`, since a prune keeps a job whose hedge may still vote. It had failed about one run in ten. The assertions are unchanged. |
+| `TestLatestCursorIgnoresAStaleSeatThatAnswersFirst`, which is new | **Weaker:** its stale seat now says that it is not ready. The former case is an expected failure (TF2). |
+| `TestStoppedRelayIsTheCauseOfOverdueRuns`, which was new | It asserted the inference that caused TL3, and is replaced by the opposite. |
+| `TestRevokedRelayGetsOnlyTheNextJob`, which is new | Exactly one job became at most one, and an expected failure for that one. |
+| Two waits of the status page's test | They also accept the past tense. |

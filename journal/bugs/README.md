@@ -21,9 +21,11 @@ An ID that starts with N, or with two letters, names a find of a later test, by 
 | TA3 | [A job with a large output could not be read on a slow link](ta3-large-output-unreadable-on-a-slow-link.md) | partly fixed |
 | TD7 | [cold-chain: ordinary notes were rejected even with all four parameters](td7-ordinary-notes.md) | partly fixed |
 | TD9 | [cold-chain reads some misleading logs at face value](td9-face-value.md) | open |
+| TF2 | [One stale seat decided where `--cursor latest` started](tf2-stale-seat-decides-latest-cursor.md) | partly fixed |
 | TH5 | [Intact plates on a dark background became unreadable](th5-rounded-plate-unreadable.md) | open for small bolts |
 | TI7 | [One stalled device held all input memory](ti7-stalled-device-holds-memory.md) | partly fixed |
 | TK6 | [A stopped worker's offer keeps a version the default](op4-new-workers-withdraw-kernels.md#te1-to-te3-faults-of-the-first-fix) | within the promises; the code is unchanged |
+| TL1 | [A gateway failed a used device's first job as "may have run", although it never ran](tl1-first-job-falsely-uncertain.md) | partly fixed |
 | US2 | [An aborted upload of a JPEG was certified](us2-aborted-jpeg-is-certified.md) | partly fixed |
 | C6-isolated | [A seat that missed a revocation accepts the revoked key](c6-isolated-seat-accepts-revoked-key.md) | open |
 | F1 | [A seat that applies the log seconds late is called suspect](../delivered-work.md#what-remains) | open |
@@ -601,7 +603,6 @@ An ID that starts with N, or with two letters, names a find of a later test, by 
 | TD8 | [cold-chain: remarks turned anomaly_score from 2 into 50](td8-text-changes-score.md) | fixed |
 | TE1 to TE3, TK7 | [A retained offer outlived its workers or its source, or ended too early](op4-new-workers-withdraw-kernels.md#te1-to-te3-faults-of-the-first-fix) | fixed |
 | TF1 | [On a full disk, processes took the sender role from each other](tf1-full-disk-restarts-uploads.md) | fixed |
-| TF2 | [One stale seat decided where `--cursor latest` started](tf2-stale-seat-decides-latest-cursor.md) | fixed |
 | TF3 | [A gateway ran a device's first key twice after a lost ack and a prune](tf3-first-key-runs-twice.md) | fixed |
 | TF4 | [A large output could not be read on a slow link while the owner's seat was down](tf4-large-output-without-own-seat.md) | fixed |
 | TG1 | [A burst with an understated cost got unlogged runs far beyond the credit](tg1-deferred-runs.md) | fixed |
@@ -628,6 +629,8 @@ An ID that starts with N, or with two letters, names a find of a later test, by 
 | TK3 | [cold-chain: one unquoted decimal comma was truncated](tk3-single-decimal-comma.md) | fixed |
 | TK4 | [cold-chain: a denial of UTC within a longer note was ignored](tk4-denial-of-utc.md) | fixed |
 | TK5 | [cold-chain: `ignore_lines=-3` dropped a last row with an invalid time](tk5-footer-drops-row.md) | fixed |
+| TL2 | [`--cursor latest` omitted a job while five seats were silent for 6 s](tl2-latest-cursor-omits-job-of-short-silence.md) | fixed |
+| TL3 | [A timeline blamed a working relay for a rival's late replica](tl3-working-relay-blamed.md) | fixed |
 | US1 | [The gateway deleted a photo that scp was uploading](us1-upload-is-deleted.md) | fixed |
 | US3 | [No metric or alert showed files that wait](us3-waiting-files-raise-no-alert.md) | fixed |
 | US4 | [Photos in a camera's own subdirectory were never taken, and were read in every scan](us4-read-only-subdirectory.md) | fixed; the operator grants the permission |
