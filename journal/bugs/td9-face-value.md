@@ -14,5 +14,8 @@ Found by the author of the earlier fixes, and by a model that wrote none of the 
 | `UTC,No` within a longer note | `Region,US Central` | It has the form of a label with a name. |
 | | `Probe,On dock` | Not changed: it has the same kinds of words as `Probe,On pallet 3`, which a test requires to be read. Only a word list could separate them. |
 | | A change from -30 °C to -22 °F without a mark | Not changed: the file is also a valid log. |
+| | `UTC mode,Off`, with UTC assumed | Found by a later test. No fix was attempted. |
+| | A reading shifted by two cells under `Time,Temp,Notes,Extra`, with `temperature_column` | The same. |
+| | A last row `Mar 13 24h,9.5`, with `ignore_lines=-3` | The same. |
 
 The rejected forms are in `TestIgnoredPartsHoldNoZoneUnitTimeOrReading`, which was seen to fail before. It also has a column of minutes beside whole hours, and `Add 2 to all values`.

@@ -158,22 +158,37 @@ func TestCoordinatesAboveTheTableNeedAParameter(t *testing.T) {
 	knownbug.ExpectFailure(t, "TD7", err)
 }
 
+func TestAbbreviationOfNumberIsNoDenialOfUTC(t *testing.T) {
+	t.Parallel()
+	const input = "Time zone,UTC,No. of readings,2\n" + morningLog
+	requireReadings(t, morningLog, strings.Replace(input, "No.", "Number", 1), "time_zone=UTC")
+	requireReadings(t, morningLog, input, "time_zone=UTC&ignore_lines=1")
+	for _, parameters := range []string{"time_zone=UTC", wholeTable} {
+		_, err := readLog(t, input, parameters)
+		knownbug.ExpectFailure(t, "TN4", err)
+	}
+}
+
 // Each of these logs has the form of a valid one, and is certified with wrong values.
 func TestLogsThatAreReadAtFaceValue(t *testing.T) {
 	t.Parallel()
+	parametersByName := map[string]string{"reading shifted by two cells": "temperature_column=2", "reading in the ignored footer": "ignore_lines=-3"}
 	for name, input := range map[string]string{
-		"differences far from zero":   "Time,Deviation (°C)\n" + morningRows,
-		"warning in known words":      "Probe,On dock\n" + morningLog,
-		"unit as a label's value":     "Format: English\n" + morningLog,
-		"zone of two names":           "Pacific Standard\n" + morningLog,
-		"zone as a label's value":     "Region,US Central\n" + morningLog,
-		"zone as a column's label":    "Port time,Temp\n" + morningRows,
-		"maximum that may be a limit": "Max,15.5\n" + morningLog,
-		"PM apart from the time":      "Time,Temp,Period\n2026-03-13 02:00,4.5,Afternoon\n",
-		"unmarked change of unit":     "Time,Temp\n2026-03-13 08:00,-30\n2026-03-13 08:30,-22\n",
+		"differences far from zero":     "Time,Deviation (°C)\n" + morningRows,
+		"warning in known words":        "Probe,On dock\n" + morningLog,
+		"unit as a label's value":       "Format: English\n" + morningLog,
+		"zone of two names":             "Pacific Standard\n" + morningLog,
+		"zone as a label's value":       "Region,US Central\n" + morningLog,
+		"zone as a column's label":      "Port time,Temp\n" + morningRows,
+		"maximum that may be a limit":   "Max,15.5\n" + morningLog,
+		"PM apart from the time":        "Time,Temp,Period\n2026-03-13 02:00,4.5,Afternoon\n",
+		"unmarked change of unit":       "Time,Temp\n2026-03-13 08:00,-30\n2026-03-13 08:30,-22\n",
+		"UTC denied after a noun":       "UTC mode,Off\n" + morningLog,
+		"reading shifted by two cells":  "Time,Temp,Notes,Extra\n" + morningRows + "2026-03-13 09:00,,,9.5\n2026-03-13 09:30,4.5\n",
+		"reading in the ignored footer": morningLog + "Mar 13 24h,9.5\nCycles,17\n",
 	} {
 		var violation error
-		if _, err := readLog(t, input, ""); err == nil {
+		if _, err := readLog(t, input, parametersByName[name]); err == nil {
 			violation = fmt.Errorf("%s is not rejected", name)
 		}
 		knownbug.ExpectFailure(t, "TD9", violation)

@@ -14,6 +14,7 @@ import (
 	"github.com/kaldmark-port/tallyport/internal/kernel/raster"
 	"github.com/kaldmark-port/tallyport/internal/kernel/sample"
 	"github.com/kaldmark-port/tallyport/internal/kernel/work"
+	"github.com/kaldmark-port/tallyport/internal/knownbug"
 )
 
 func TestCutJPEGWithAnEndMarkerIsReadOnlyWithAllItsPixels(t *testing.T) {
@@ -102,5 +103,22 @@ func TestZeroPaddingIsAcceptedInEveryLayout(t *testing.T) {
 		input := readFixture(t, path)
 		_, err := decodeInput(t, slices.Insert(input, len(input)-2, make([]byte, 64)...))
 		require.NoError(t, err, path)
+	}
+}
+
+// The fixture has optimized Huffman tables, and its last uniform blocks are zeros that end on a byte boundary.
+func TestIntactJPEGWhoseScanEndsInZerosIsRead(t *testing.T) {
+	const endMarker = "\xff\xd9"
+	input := readFixture(t, "../raster/testdata/optimized-black-bar.jpg")
+	_, err := decodeInput(t, input)
+	require.NoError(t, err)
+	for _, testCase := range []struct{ bugID, suffix string }{
+		{"TM1", "\x00\x00\x00\x00" + endMarker},
+		{"TM1", "\r\n--boundary\r\n"},
+		{"TM4", ""},
+		{"TM4", string(make([]byte, 512))},
+	} {
+		_, err := decodeInput(t, slices.Concat(input[:len(input)-len(endMarker)], []byte(testCase.suffix)))
+		knownbug.ExpectFailure(t, testCase.bugID, err)
 	}
 }
