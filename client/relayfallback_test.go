@@ -65,3 +65,31 @@ func TestResumedJobIsCollectedFromSeatsThatListNoRelays(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A new connection takes three round trips until its first response, which say nothing about the uplink's rate.
+func TestUplinkSampleExcludesHandshakes(t *testing.T) {
+	const inputBytes, outageDuration = 1_000_000, 90 * time.Second
+	t.Parallel()
+	for name, uplink := range map[string]struct {
+		mbitPerSecond float64
+		roundTrip     time.Duration
+		ackCount      int
+	}{
+		"fast/1.5s": {10, 1500 * time.Millisecond, 1},
+		"fast/2s":   {10, 2 * time.Second, 1},
+		"slow/2s":   {0.256, 2 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRelays(t, func(t *testing.T, f *fixture) {
+				f.client = f.newLink(uplink.mbitPerSecond, uplink.roundTrip).newClient(client.Options{})
+				devices := f.newDevices(1)
+				f.runJob(devices[0], f.newJob())
+				f.setRelayLinks(deviceapitest.Link{Down: true})
+				jobs := f.startSizedLoad([]int{inputBytes}, outageDuration, devices...)
+				require.EqualValues(t, 1+uplink.ackCount, f.client.GetStats().Acks)
+				f.setRelayLinks(deviceapitest.Link{})
+				require.NoError(t, f.findFailedJob(jobs))
+			})
+		})
+	}
+}

@@ -21,6 +21,12 @@ const (
 	// maxPaddingBytes is below a seat's limit for one call.
 	maxPaddingBytes          = 128 << 10
 	maxConcurrentSampleCalls = 4
+	// maxSampleRoundTrip is the longest supported round trip.
+	maxSampleRoundTrip = 2 * time.Second
+	// sampleOpenTimeout covers the round trips of TCP, TLS and one call.
+	sampleOpenTimeout = 4 * maxSampleRoundTrip
+	// sampleRoundTripCount round trips are added to sampleTimeout, for TCP's slow start and the last response.
+	sampleRoundTripCount = 2
 )
 
 // checkUplinkRate reports whether the uplink would deliver inputBytes within a job's deadline. It measures at the first seat that answers.
@@ -30,19 +36,35 @@ func (c *Client) checkUplinkRate(owner record.Owner, inputBytes int) bool {
 		connections := c.newTransport(seat)
 		connections.Protocols, connections.MaxConnsPerHost, connections.TLSClientConfig.NextProtos = new(http.Protocols), 0, []string{"http/1.1"}
 		connections.Protocols.SetHTTP1(true)
+		connections.MaxIdleConnsPerHost = maxConcurrentSampleCalls
 		defer connections.CloseIdleConnections()
 		service := newServiceClient(c.GetManifest().Owners[seat].SeatAddress, connections)
-		ctx, cancel := context.WithTimeout(c.ctx, sampleTimeout)
-		err := sendPadding(ctx, service, 0)
-		if cancel(); err == nil {
-			return sendSample(c.ctx, service, inputBytes/sampleDivisor) == nil
+		sampleBytes := inputBytes / sampleDivisor
+		if roundTrip, err := openSampleConnections(c.ctx, service, min(1+sampleBytes/maxPaddingBytes, maxConcurrentSampleCalls)); err == nil {
+			return sendSample(c.ctx, service, sampleBytes, sampleTimeout+sampleRoundTripCount*roundTrip) == nil
 		}
 	}
 	return false
 }
 
-func sendSample(ctx context.Context, service serviceClient, sampleBytes int) error {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+// openSampleConnections makes connectionCount concurrent calls, so that the sample's duration includes no handshake. It returns the round trip of a further call.
+func openSampleConnections(ctx context.Context, service serviceClient, connectionCount int) (time.Duration, error) {
+	openContext, cancel := context.WithTimeout(ctx, sampleOpenTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for range connectionCount {
+		calls.Go(func() error { return sendPadding(openContext, service, 0) })
+	}
+	if err := calls.Wait(); err != nil {
+		return 0, err
+	}
+	startedAt := time.Now()
+	err := sendSample(ctx, service, 1, sampleTimeout)
+	return min(time.Since(startedAt), maxSampleRoundTrip), err
+}
+
+func sendSample(ctx context.Context, service serviceClient, sampleBytes int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentSampleCalls)

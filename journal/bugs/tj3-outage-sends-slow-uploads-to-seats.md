@@ -18,3 +18,21 @@ Samples on the client's HTTP/2 connection shared its write lock with the reads, 
 **Test.** `TestLargeInputBypassesRelaysOnlyIfItFitsTheDeadline`, `TestInterruptedSlowUploadStaysAtItsRelay`.
 
 **Cost.** None while a relay works. Otherwise a sample each minute, or up to 4 s of the uplink in every 14 s if it is too slow. A job whose upload takes 16 to 20 s now waits for a relay, although it would just have fitted.
+
+## TN3: at a long round trip, a large input never fell back
+
+State: partly fixed. Found by a model that wrote none of the code. The fix above had caused it.
+
+**How it showed.** A device that could not reach its relay was refused for all 110 s, with 200 KB at a round trip of 1.5 s, and with 2 MB at 0.8 s.
+
+**Cause.** The sample's 4 s included the handshakes of TCP and TLS, and TCP's slow start.
+
+**Fix.** The connections open first, within 8 s. A further call measures the round trip, and the sample gets 4 s plus two round trips of at most 2 s each.
+Both cases are now certified, as are 200 KB at 2 s and 2 MB at 1.5 s, in 39 to 65 s (one run each).
+
+**What remains.** 2 MB at 2 s still did not fall back in 110 s, probably because slow start needs four round trips for 128 KiB. No test shows this, since the tests' network has no slow start.
+More round trips were not added: each also admits slower uplinks, whose jobs would then miss their deadlines.
+
+**Test.** `TestUplinkSampleExcludesHandshakes`.
+
+**Cost.** One more round trip for each measurement, and 8 s instead of 4 s for each silent seat. At a long round trip, an uplink slightly below the needed rate can pass.
