@@ -103,9 +103,28 @@ func TestJPEGWithMoreRowsThanItsHeaderStatesIsCertified(t *testing.T) {
 	w.verifyCertificate(w.readFile("results/a.jpg.json"), photo)
 }
 
-// The gateway starts after the overwrite. Both photos have equally many units in the overwritten part, so it is a valid image.
+// The gateway scans the first photo before the overwrite. With these seeds, the splice has no wrong unit count.
+func TestSeenAbortedOverwriteIsNotCertified(t *testing.T) {
+	w, first := newWatchedDirectory(t), newPhoto(t, 1, 256)
+	overwriteFile(t, w.writeInput("a.jpg", first), newPhoto(t, 12, 256)[:len(first)/2], false, func() {
+		w.startInProcess()
+		w.waitForMetric("waiting_files 1")
+	})
+	w.waitForFiles("inbox/*", 0)
+	knownbug.ExpectFailure(t, "TN2", checkFileFailed(w, "a.jpg"))
+}
+
+// checkFileFailed returns an error unless the file with name is in failed/.
+func checkFileFailed(w *watchedDirectory, name string) error {
+	_, err := os.Stat(filepath.Join(w.path, "failed", name))
+	return err
+}
+
+// The gateway starts after the overwrites. Both photos of a.jpg have equally many units in the overwritten part, so it is a valid image.
+// b.jpg has a wrong unit count.
 func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
 	w, first := newWatchedDirectory(t), newPhoto(t, 1, 256)
+	overwriteFile(t, w.writeInput("b.jpg", first), newPhoto(t, 2, 512)[:len(first)/2], false, func() {})
 	second := slices.Clone(first)
 	second[bytes.Index(second, []byte("\xff\xdb"))+5]++ // The first quantization step.
 	overwriteFile(t, w.writeInput("a.jpg", first), second[:len(first)/2], false, func() {})
@@ -116,6 +135,7 @@ func TestUnseenAbortedOverwriteIsNotCertified(t *testing.T) {
 		violation = fmt.Errorf("job %s has an upload that broke off", parseNotice(t, result).JobID)
 	}
 	knownbug.ExpectFailure(t, "US2", violation)
+	knownbug.ExpectFailure(t, "TN2", checkFileFailed(w, "b.jpg"))
 }
 
 func TestWaitingFilesShowInTheMetrics(t *testing.T) {

@@ -54,3 +54,35 @@ func TestTwoStalledKernelsLeaveMemoryForOthers(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "TI7", violation)
 }
+
+// The SDK acks no job behind a refused job of its device, whatever its kernel.
+func TestOneStalledKernelLeavesMemoryForOthers(t *testing.T) {
+	const memoryBytes = 16 << 20
+	input := make([]byte, 1<<20-jobOverheadBytes)
+	for name, backlogs := range map[string][2]entry{
+		"jobs behind a refused job":    {{kernel: "healthy"}, {kernel: "healthy"}},
+		"default and explicit version": {{kernel: "stalled"}, {kernel: "stalled", kernelVersion: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := &Outbox{ctx: t.Context(), devices: map[string]*device{}, sendMemoryBytes: memoryBytes}
+			o.receiveMemory, o.sendMemory = semaphore.NewWeighted(0), semaphore.NewWeighted(memoryBytes)
+			loadJob := func(deviceName string, stored entry) bool {
+				stored.inputBytes = uint32(len(input))
+				isLoaded, err := (&Job{device: o.getDevice(deviceName), input: input, entry: stored}).loadInput(false)
+				require.NoError(t, err)
+				return isLoaded
+			}
+			for index, backlog := range backlogs {
+				require.True(t, loadJob(fmt.Sprint(index), entry{kernel: "stalled"}))
+				for range memoryBytes >> 20 {
+					loadJob(fmt.Sprint(index), backlog)
+				}
+			}
+			var violation error
+			if !loadJob("other", entry{kernel: "healthy"}) {
+				violation = fmt.Errorf("two devices of one stalled kernel leave a healthy kernel none of %d bytes", memoryBytes)
+			}
+			knownbug.ExpectFailure(t, "TN1", violation)
+		})
+	}
+}
