@@ -11,3 +11,5 @@ Found by a model that wrote none of the code. A Byzantine carrier sent the valid
 **Tests.** `TestAnotherSeatGivesTheOutcomeOfAnAckWithoutReplicas` and `TestRandomEventsLeaveNoTimerInThePast`.
 
 **Cost.** None.
+
+Since the log [retains offers](op4-new-workers-withdraw-kernels.md), liars that only hide the kernel get the job refused, and no ack without replicas. With liars that report it as failed, eight jobs ended as `kernel_unavailable`, and the relay kept answering.
