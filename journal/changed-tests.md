@@ -140,3 +140,4 @@ These last changes had no second reader:
 | `TestStoppedRelayIsTheCauseOfOverdueRuns`, which was new | It asserted the inference that caused TL3, and is replaced by the opposite. |
 | `TestRevokedRelayGetsOnlyTheNextJob`, which is new | Exactly one job became at most one, and an expected failure for that one. |
 | Two waits of the status page's test | They also accept the past tense. |
+| `TestUnseenAbortedOverwriteIsNotCertified`, `TestLogsThatAreReadAtFaceValue` | Further expected failures, for TN2 and TD9. |

@@ -26,6 +26,11 @@ An ID that starts with N, or with two letters, names a find of a later test, by 
 | TI7 | [One stalled device held all input memory](ti7-stalled-device-holds-memory.md) | partly fixed |
 | TK6 | [A stopped worker's offer keeps a version the default](op4-new-workers-withdraw-kernels.md#te1-to-te3-faults-of-the-first-fix) | within the promises; the code is unchanged |
 | TL1 | [A gateway failed a used device's first job as "may have run", although it never ran](tl1-first-job-falsely-uncertain.md) | partly fixed |
+| TM1 to TM4 | [Some intact JPEGs and ordinary ONNX jobs are rejected](tm1-valid-images-rejected.md) | open |
+| TN1 | [One stalled kernel still stops a healthy kernel's jobs](ti7-stalled-device-holds-memory.md) | open |
+| TN2 | [An aborted overwrite that the gateway had seen is certified](us2-aborted-jpeg-is-certified.md) | open |
+| TN3 | [At a long round trip, a large input never fell back](tj3-outage-sends-slow-uploads-to-seats.md) | partly fixed |
+| TN4 | [cold-chain takes "No." after UTC for a denial of UTC](tn4-utc-note-rejected.md) | open |
 | US2 | [An aborted upload of a JPEG was certified](us2-aborted-jpeg-is-certified.md) | partly fixed |
 | C6-isolated | [A seat that missed a revocation accepts the revoked key](c6-isolated-seat-accepts-revoked-key.md) | open |
 | F1 | [A seat that applies the log seconds late is called suspect](../delivered-work.md#what-remains) | open |
