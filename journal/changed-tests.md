@@ -141,3 +141,4 @@ These last changes had no second reader:
 | `TestRevokedRelayGetsOnlyTheNextJob`, which is new | Exactly one job became at most one, and an expected failure for that one. |
 | Two waits of the status page's test | They also accept the past tense. |
 | `TestUnseenAbortedOverwriteIsNotCertified`, `TestLogsThatAreReadAtFaceValue` | Further expected failures, for TN2 and TD9. |
+| `TestGatewayAnswersARetryAfterItsKernelIsRetired`, which is new | **Weaker:** a new job for an absent or retired kernel may get 424 before one gets 400. The gateway accepts a job, and then fails it, if the seats do not confirm the manifest within a second, as during the change of epoch. The assertions on the retry are unchanged. |

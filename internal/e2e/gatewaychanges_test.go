@@ -47,8 +47,8 @@ func (g *testGateway) requireSuccess(arguments ...string) string {
 	return strings.TrimSpace(runCommand(g.ctx, g.directory, arguments...).requireExitCode(g.t, 0).stdout)
 }
 
-// requireResponse sends a POST, or a GET if input is nil.
-func (g *testGateway) requireResponse(expectedStatusCode int, target string, input []byte) []byte {
+// sendRequest sends a POST, or a GET if input is nil.
+func (g *testGateway) sendRequest(target string, input []byte) (statusCode int, body []byte) {
 	g.t.Helper()
 	method := http.MethodPost
 	if input == nil {
@@ -60,9 +60,15 @@ func (g *testGateway) requireResponse(expectedStatusCode int, target string, inp
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(g.t, err)
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	body, err = io.ReadAll(response.Body)
 	require.NoError(g.t, err)
-	require.Equal(g.t, expectedStatusCode, response.StatusCode, "%s", body)
+	return response.StatusCode, body
+}
+
+func (g *testGateway) requireResponse(expectedStatusCode int, target string, input []byte) []byte {
+	g.t.Helper()
+	statusCode, body := g.sendRequest(target, input)
+	require.Equal(g.t, expectedStatusCode, statusCode, "%s", body)
 	return body
 }
 
@@ -78,15 +84,23 @@ func TestGatewayAnswersARetryAfterItsKernelIsRetired(t *testing.T) {
 	}
 	g.requireSuccess("manifest", "submit", "--config", c.GetConfigPath(c.Nodes[0]), "amendment.toml")
 	// An unknown kernel makes the gateway ask for amendments, and its refusal lists the known ones.
-	waitUntil(c.ctx, t, func() error {
-		if body := g.requireResponse(http.StatusBadRequest, "/v1/jobs?kernel=absent&key=c", input); bytes.Contains(body, []byte("cold-chain")) {
-			return fmt.Errorf("the gateway has not learned the amendment: %s", body)
-		}
-		return nil
-	})
+	// If the seats do not confirm the manifest in time, the job is accepted and then fails with 424.
+	requestCount := 0
+	waitForRefusal := func(kernel string) {
+		waitUntil(c.ctx, t, func() error {
+			requestCount++
+			statusCode, body := g.sendRequest(fmt.Sprintf("/v1/jobs?wait=2m&kernel=%s&key=new%d", kernel, requestCount), input)
+			require.Contains(t, []int{http.StatusBadRequest, http.StatusFailedDependency}, statusCode, "%s", body)
+			if statusCode != http.StatusBadRequest || kernel == "absent" && bytes.Contains(body, []byte("cold-chain")) {
+				return fmt.Errorf("the gateway has not confirmed the amendment: %d %s", statusCode, body)
+			}
+			return nil
+		})
+	}
+	waitForRefusal("absent")
 	require.Equal(t, expected, g.requireResponse(http.StatusOK, "/v1/jobs?key=a", input))
 	g.requireResponse(http.StatusConflict, "/v1/jobs?key=a", newJob(2).Input)
-	g.requireResponse(http.StatusBadRequest, "/v1/jobs?key=b", input)
+	waitForRefusal("cold-chain")
 }
 
 // Three seats have pruned the result, and two of the four that hold it are down.
